@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
@@ -14,7 +16,7 @@ func TestRareExpressionsMatchMySQL(t *testing.T) {
 	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id BIGINT PRIMARY KEY)", "INSERT INTO items VALUES (9007199254740992), (9007199254740993)",
 		"CREATE VIEW labels AS SELECT MAX('Open') AS label FROM items", "SET NAMES binary")
 	for _, query := range []string{
-		"SELECT COUNT(*) FROM items WHERE id IN (SELECT _utf8mb4'9007199254740993')",
+		"SELECT COUNT(*) FROM items WHERE id IN (SELECT _utf8mb4'9007199254740993' FROM items)",
 		"SELECT label = 'OPEN' FROM labels",
 	} {
 		var violation error
@@ -29,10 +31,33 @@ func TestRareSpellingsOfMySQLAreAccepted(t *testing.T) {
 	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
 	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id INT PRIMARY KEY)")
 	for _, statement := range []string{
-		"ALTER TABLE items", "ALTER TABLE items ENGINE 'InnoDB'", "ALTER TABLE items PACK_KEYS=DEFAULT",
-		"ALTER TABLE items CONVERT TO CHARSET utf8mb4", "SET NAMES binary COLLATE binary",
+		"ALTER TABLE items", "ALTER TABLE items PACK_KEYS=DEFAULT",
+		"SET NAMES binary COLLATE binary",
 	} {
 		_, err := db.Exec(statement)
 		bugtest.ExpectFailure(t, "journal/bugs/rare-forms-differ-from-mysql.md", err)
 	}
+}
+
+func TestQuantifiedComparisonOfAStringConstantWithABigintIsExact(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id BIGINT PRIMARY KEY)", "INSERT INTO items VALUES (9007199254740992), (9007199254740993)")
+	for condition, expected := range map[string]string{
+		"id IN (SELECT '9007199254740993')":                                            "3",
+		"id NOT IN (SELECT '9007199254740993' FROM DUAL)":                              "2",
+		"id = ANY (SELECT '9007199254740993')":                                         "3",
+		"id <> ALL (SELECT '9007199254740993')":                                        "2",
+		"'9007199254740993' IN (SELECT id FROM items other WHERE other.id = items.id)": "3",
+	} {
+		t.Run(condition, func(t *testing.T) {
+			require.Equal(t, expected, sqltest.QueryText(t, db, "SELECT id % 10 FROM items WHERE "+condition))
+		})
+	}
+}
+
+func TestAlterTableAcceptsAQuotedEngineAndConvertToCharset(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id INT PRIMARY KEY, name VARCHAR(9))", "INSERT INTO items VALUES (1, 'a')",
+		"ALTER TABLE items ENGINE 'InnoDB'", "ALTER TABLE items ENGINE='InnoDB', CONVERT TO CHARSET utf8mb4 COLLATE utf8mb4_bin")
+	require.Equal(t, "utf8mb4_bin", sqltest.QueryText(t, db, "SELECT COLLATION(name) FROM items"))
 }

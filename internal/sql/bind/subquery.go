@@ -72,21 +72,47 @@ func (block *Block) bindScalarSubquery(source *ast.Subquery) (*scalar.Expr, erro
 	if err != nil {
 		return nil, err
 	}
+	if constant := findSelectedString(source, bound); constant != nil {
+		return constant, nil
+	}
 	subquery := &plan.Subquery{Kind: plan.SubqueryScalar, Input: bound.node, Columns: bound.listValues()}
 	values := subquery.NewExpressions()
 	// MySQL replaces a query that has only a select list by its expression, so an ENUM or SET keeps its number, and a boolean its type.
-	if tree, isSelect := source.Select.(*ast.Select); !isSelect || len(values) > 1 || len(tree.From) > 0 || tree.Where != nil || tree.Having != nil {
+	if len(values) > 1 || findTablelessSelect(source) == nil {
 		for index, value := range values {
 			values[index] = scalar.ConvertMembersToText(value)
 		}
 	} else if selected := bound.onlyItem; selected != nil && !selected.HasGuardDigits() {
-		isString := selected.Type.IsCharacterString() || selected.Type.IsBinaryString()
-		if isString && selected.IsRowIndependent() && tree.Limit == nil && len(tree.GroupBy)+len(tree.OrderBy) == 0 {
-			return selected, nil // Only a row-independent string compares exactly with a number.
-		}
 		values[0].Type = selected.Type.WithNullable(true)
 	}
 	return scalar.NewRow(values...), nil
+}
+
+// findTablelessSelect returns the query of source if it has no FROM, WHERE or HAVING, and otherwise nil.
+func findTablelessSelect(source *ast.Subquery) *ast.Select {
+	if tree, isSelect := source.Select.(*ast.Select); isSelect && len(tree.From) == 0 && tree.Where == nil && tree.Having == nil {
+		return tree
+	}
+	return nil
+}
+
+// findSelectedString returns the row-independent string that is the whole result of source, or nil.
+func findSelectedString(source *ast.Subquery, bound result) *scalar.Expr {
+	tree := findTablelessSelect(source)
+	if tree != nil && tree.Limit == nil && len(tree.GroupBy)+len(tree.OrderBy) == 0 && bound.onlyItem != nil && isRowIndependentString(bound.onlyItem) {
+		return bound.onlyItem
+	}
+	return nil
+}
+
+// isRowIndependentString reports whether value is a string that compares exactly with a number. A slot with that string does not.
+func isRowIndependentString(value *scalar.Expr) bool {
+	return (value.Type.IsCharacterString() || value.Type.IsBinaryString()) && value.IsRowIndependent()
+}
+
+// needsExactEquality reports whether `operator ANY` must not compare value with a string constant as doubles. MySQL does so for other operators and expressions.
+func needsExactEquality(operator scalar.Op, value *scalar.Expr) bool {
+	return operator == scalar.OpEqual && value.Op == scalar.OpColumn && value.Type.ExceedsDoubleDigits()
 }
 
 func (block *Block) bindQuantifiedComparison(source *ast.ComparisonExpr) (*scalar.Expr, error) {
@@ -107,6 +133,9 @@ func (block *Block) bindQuantifiedComparison(source *ast.ComparisonExpr) (*scala
 	if err != nil {
 		return nil, err
 	}
+	if constant := findSelectedString(query, bound); constant != nil && needsExactEquality(operator, left) {
+		return scalar.NewComparison(operators.operator, left, constant)
+	}
 	comparison, err := block.binder.compareWithAny(left, operator, bound)
 	if err == nil && isAll {
 		comparison = scalar.NewNot(comparison)
@@ -126,8 +155,11 @@ func (binder *Binder) compareWithAny(left *scalar.Expr, operator scalar.Op, boun
 		}
 		operands[index], operandColumns[index] = operand.ExposeGuardDigits(), binder.allocateReference(nil, operand)
 	}
-	columns := bound.listValues()
-	test, err := scalar.NewComparison(operator, scalar.NewRow(operandColumns...), scalar.NewRow(columns...))
+	tested, columns := scalar.NewRow(operandColumns...), bound.listValues()
+	if isRowIndependentString(left) && bound.onlyItem != nil && needsExactEquality(operator, bound.onlyItem) {
+		tested = left
+	}
+	test, err := scalar.NewComparison(operator, tested, scalar.NewRow(columns...))
 	if err != nil {
 		return nil, err
 	}

@@ -6,8 +6,8 @@ import "strings"
 var tableOptions = strings.Fields(`auto_increment autoextend_size avg_row_length charset checksum collate comment compression delay_key_write
 	engine key_block_size max_rows min_rows pack_keys row_format stats_auto_recalc stats_persistent stats_sample_pages`)
 
-// separateTableOptions inserts commas between the options of ALTER TABLE, and replaces CHARSET. The grammar accepts
-// spaces and that abbreviation only in CREATE TABLE.
+// separateTableOptions inserts commas between the options of ALTER TABLE, and replaces CHARSET and a string after ENGINE.
+// The grammar accepts those spellings only in CREATE TABLE.
 func (statement *Statement) separateTableOptions(options Options) {
 	cursor := newCursor(statement.Text, options)
 	if !cursor.accept("ALTER TABLE") {
@@ -32,6 +32,9 @@ func (statement *Statement) separateTableOptions(options Options) {
 
 // appendOptionEdits appends the edits for the consecutive options at lookahead, which is at the start of a clause.
 func appendOptionEdits(edits []edit, lookahead cursor) []edit {
+	if conversion := lookahead; conversion.accept("CONVERT TO") && conversion.current.matches("charset") {
+		return append(edits, edit{conversion.current.offset, conversion.current.getEnd(), "CHARACTER SET"})
+	}
 	for clauseStart := lookahead.current.offset; ; {
 		start := lookahead.current.offset
 		lookahead.accept("DEFAULT")
@@ -45,15 +48,18 @@ func appendOptionEdits(edits []edit, lookahead cursor) []edit {
 		if name.matches("charset") {
 			edits = append(edits, edit{name.offset, name.getEnd(), "CHARACTER SET"})
 		}
-		skipOptionValue(&lookahead)
+		if value := skipOptionValue(&lookahead); name.matches("engine") && value.kind == tokenString {
+			edits = append(edits, edit{value.offset, value.getEnd(), " " + QuoteIdentifier(unquote(value))})
+		}
 		if name.matchesAny("charset", "character") && lookahead.accept("COLLATE") {
 			skipOptionValue(&lookahead)
 		}
 	}
 }
 
-func skipOptionValue(cursor *cursor) {
+func skipOptionValue(cursor *cursor) (value token) {
 	if cursor.accept("="); cursor.current.kind != tokenSymbol {
-		cursor.advance()
+		value = cursor.advance()
 	}
+	return value
 }
