@@ -156,7 +156,6 @@ func TestBatchRefusesFunctionsThatItWouldEvaluateDifferently(t *testing.T) {
 		"UPDATE items SET draw = LAST_RECEIPT()",
 		"INSERT INTO draws (id) SELECT id FROM items",
 		"INSERT INTO draws SELECT id, 0 FROM items ON DUPLICATE KEY UPDATE draw = RAND(7)",
-		"REPLACE INTO draws SELECT id, 0 FROM items WHERE id < LEDGER_HEIGHT()",
 	} {
 		t.Run(statement, func(t *testing.T) {
 			for range 2 { // The second execution uses the cached plan.

@@ -25,7 +25,7 @@ import (
 )
 
 // unbatchableCalls restart their sequence, or have another value, in each transaction.
-var unbatchableCalls = map[functionKey]string{{"rand", 1}: "RAND(seed)", {"last_receipt", 0}: "LAST_RECEIPT()", {"ledger_height", 0}: "LEDGER_HEIGHT()"}
+var unbatchableCalls = map[functionKey]string{{"rand", 1}: "RAND(seed)", {"last_receipt", 0}: "LAST_RECEIPT()"}
 
 // batchRun runs a BATCH LIMIT statement. One query streams the primary keys of the matching rows from a
 // fixed snapshot, and the statement runs once for each group of keys. Its transactions therefore read only
@@ -54,6 +54,8 @@ func (execution *execution) executeBatch(cached *statement) (dml.Result, error) 
 		err = cmp.Or(err, txn.ErrStale)
 	}
 	snapshot := session.engine.node.Store().Snapshot()
+	session.batchHeight = snapshot.Height()
+	defer func() { session.batchHeight = 0 }()
 	if err := cmp.Or(err, run.validate()); err != nil {
 		return dml.Result{}, err
 	}

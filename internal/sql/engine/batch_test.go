@@ -116,3 +116,30 @@ func TestBatchContinuesAboveTheKeyInItsError(t *testing.T) {
 		})
 	}
 }
+
+func TestBatchUsesItsInitialLedgerHeight(t *testing.T) {
+	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
+	db := node.OpenDB("")
+	db.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, db, "CREATE TABLE offers (id INT PRIMARY KEY, height BIGINT)", "INSERT INTO offers VALUES (1, 1), (2, 1), (3, 1000)")
+	initialHeight := node.Store().Height()
+	sqltest.ExecuteAll(t, db, "BATCH LIMIT 1 UPDATE offers SET height = LEDGER_HEIGHT() WHERE height <= LEDGER_HEIGHT()")
+	require.Equal(t, fmt.Sprintf("%d,%[1]d,1000", initialHeight), sqltest.QueryText(t, db, "SELECT height FROM offers ORDER BY id"))
+	require.Equal(t, fmt.Sprint(node.Store().Height()), sqltest.QueryText(t, db, "SELECT LEDGER_HEIGHT()"))
+}
+
+func TestBatchAsOfReadsOneHeight(t *testing.T) {
+	for _, asOf := range []string{"LEDGER_HEIGHT()", "TIMESTAMP(NOW(6) + INTERVAL 50 SECOND)"} {
+		t.Run(asOf, func(t *testing.T) {
+			network, origin, db := startNode(t, nil)
+			writer := network.StartNode(1, nil).OpenDB("")
+			sqltest.ExecuteAll(t, db, "CREATE TABLE balances (id INT PRIMARY KEY, amount INT)", "CREATE TABLE copies LIKE balances", "INSERT INTO balances VALUES (1, 0), (2, 0)")
+			origin.BeforeCommit.Store(new(sync.OnceValue(func() error {
+				_, err := writer.Exec("UPDATE balances SET amount = 1")
+				return err
+			})))
+			sqltest.ExecuteAll(t, db, "BATCH LIMIT 1 INSERT INTO copies SELECT * FROM balances AS OF "+asOf)
+			require.Equal(t, "0,0", sqltest.QueryText(t, db, "SELECT amount FROM copies"))
+		})
+	}
+}

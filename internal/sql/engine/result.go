@@ -30,6 +30,9 @@ func (session *Session) getHeight() proof.Height {
 	if session.isExport() {
 		return session.engine.exportHeight
 	}
+	if session.batchHeight != 0 {
+		return session.batchHeight
+	}
 	if session.transaction != nil {
 		return session.transaction.Height()
 	}

@@ -38,6 +38,9 @@ type Session struct {
 	initialSettings map[string]string
 	// repliedHeight is the node's height at the last reply that the client had to wait for.
 	repliedHeight proof.Height
+	// batchHeight is the height at which the running BATCH LIMIT statement selects its keys, and otherwise 0.
+	// All of that statement's transactions use it for LEDGER_HEIGHT() and as the newest height of AS OF.
+	batchHeight proof.Height
 	// variableMemory covers userVariableSize and namedStatementSize. It shrinks only between statements.
 	variableMemory *memorybudget.Reservation
 }
