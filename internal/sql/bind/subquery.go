@@ -156,7 +156,7 @@ func (binder *Binder) compareWithAny(left *scalar.Expr, operator scalar.Op, boun
 		operands[index], operandColumns[index] = operand.ExposeGuardDigits(), binder.allocateReference(nil, operand)
 	}
 	tested, columns := scalar.NewRow(operandColumns...), bound.listValues()
-	if isRowIndependentString(left) && bound.onlyItem != nil && needsExactEquality(operator, bound.onlyItem) {
+	if left.Type.IsCharacterString() && left.IsRowIndependent() && bound.onlyItem != nil && needsExactEquality(operator, bound.onlyItem) {
 		tested = left
 	}
 	test, err := scalar.NewComparison(operator, tested, scalar.NewRow(columns...))
