@@ -77,7 +77,7 @@ func setCopyAction(
 			return err
 		}
 		summary, err := runCopy(backup.Copier{Genesis: genesis, ReportProgress: cli.NewProgress(command.ErrOrStderr()).Printf}, arguments[0])
-		checkFailures := []error{proof.ErrInvalid, canon.ErrMalformed, durable.ErrCorrupt, state.ErrCorrupt}
+		checkFailures := []error{proof.ErrInvalid, canon.ErrMalformed, durable.ErrCorrupt, state.ErrCorrupt, state.ErrUnauthentic}
 		switch {
 		case slices.ContainsFunc(checkFailures, func(failure error) bool { return errors.Is(err, failure) }):
 			return cli.MarkCheckFailed(err)

@@ -374,3 +374,32 @@ func TestRefusedStreamNamesTheCause(t *testing.T) {
 		require.ErrorContains(t, err, "9000")
 	}
 }
+
+func TestVerifyRefusesADamagedIndexFile(t *testing.T) {
+	f := newFixture(t)
+	f.source.ExecuteStatements("INSERT INTO items (note) VALUES ('')" + strings.Repeat(", ('')", 5_000))
+	f.insertCountersignedRow()
+	_, err := f.CreateBackup(t.Context(), f.client, f.directory)
+	require.NoError(t, err)
+	paths, err := filepath.Glob(filepath.Join(f.directory, "history/index/*.sst"))
+	require.NoError(t, err)
+	var largestPath string
+	var intact []byte
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if len(content) > len(intact) {
+			largestPath, intact = path, content
+		}
+	}
+	for _, percent := range []int{20, 95} { // The offsets of a data block and of the filter block.
+		damaged := bytes.Clone(intact)
+		damaged[len(damaged)*percent/100] ^= 1
+		require.NoError(t, os.WriteFile(largestPath, damaged, 0o600))
+		_, err = f.VerifyBackup(t.Context(), f.directory)
+		assert.ErrorIs(t, err, durable.ErrCorrupt, percent)
+		assert.ErrorContains(t, err, "can be restored", percent)
+	}
+	_, err = f.CreateBackup(t.Context(), f.client, f.directory)
+	require.ErrorIs(t, err, durable.ErrCorrupt)
+}

@@ -66,7 +66,11 @@ func (store *Store) Scrub(hooks ScrubHooks) error {
 		return err
 	}
 	if store.options.ImportsWithoutSecondaryIndexes {
-		return store.removeScrubCursor() // An export reads no index.
+		// An export reads no index, but a later import does.
+		if err := store.lsm.VerifyChecksums(func() error { return hooks.Throttle(pass.saveCursor) }); err != nil {
+			return err
+		}
+		return store.removeScrubCursor()
 	}
 	for _, manifest := range manifests.tables {
 		if err := pass.runStep(scrubPhaseIndexes, manifest.id, pass.scrubIndexes); err != nil {
