@@ -157,6 +157,19 @@ func (comparer *Comparer) runAttempts(ctx context.Context, peer proof.Node) {
 	}
 }
 
+// CompareWithPartyNodes compares once with every other party node that answers within roundTimeout.
+func (comparer *Comparer) CompareWithPartyNodes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	var comparisons sync.WaitGroup
+	for _, peer := range listPeers(comparer.runtime) {
+		if peer.Role != proof.RoleLog {
+			comparisons.Go(func() { _ = comparer.compareWithPeer(ctx, peer) }) // Notices also spread through reports.
+		}
+	}
+	comparisons.Wait()
+}
+
 func (comparer *Comparer) compareWithPeer(ctx context.Context, peer proof.Node) error {
 	return comparer.runtime.Endpoint.CallOpen(ctx, peer, comparisonService, func(_ context.Context, conn *transport.Conn) error {
 		return (&comparison{Comparer: comparer, conn: conn, isDialer: true}).runRounds()

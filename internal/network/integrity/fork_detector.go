@@ -123,13 +123,10 @@ func (detector *ForkDetector) Run(ctx context.Context, isCaughtUp func() bool) e
 	for {
 		changed := detector.Changed()
 		detector.confirmFork(isCaughtUp)
-		detector.mutex.Lock()
-		isRestartRequired, recovery := detector.isRestartRequired, detector.recovery
-		detector.mutex.Unlock()
-		if isRestartRequired {
+		if err := detector.CheckRestart(); err != nil {
 			// The delay lets the reply to the operator's request leave before the HTTP server stops.
 			_ = notify.Sleep(ctx, restartDelay)
-			return fmt.Errorf("%w: a quorum approved the recovery into epoch %d", node.ErrRestart, recovery.membership.Epoch)
+			return err
 		}
 		var nextCheck <-chan time.Time
 		if detector.IsForked() {
@@ -142,6 +139,16 @@ func (detector *ForkDetector) Run(ctx context.Context, isCaughtUp func() bool) e
 			return ctx.Err()
 		}
 	}
+}
+
+// CheckRestart returns node.ErrRestart if the detector has accepted a recovery that only a restart applies.
+func (detector *ForkDetector) CheckRestart() error {
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	if !detector.isRestartRequired {
+		return nil
+	}
+	return fmt.Errorf("%w: a quorum approved the recovery into epoch %d", node.ErrRestart, detector.recovery.membership.Epoch)
 }
 
 // Changed returns a channel that is closed when the detector next accepts evidence or a recovery.

@@ -198,6 +198,23 @@ func (detector *ForkDetector) isRecoveryPending() bool {
 	return true
 }
 
+// CheckBranch returns an error if history is of a branch that the stored recovery supersedes. The epoch
+// does not identify such a branch, because it can be the recovery's or a later one.
+func (detector *ForkDetector) CheckBranch(history *proof.MembershipHistory) error {
+	detector.mutex.Lock()
+	stored := detector.recovery
+	detector.mutex.Unlock()
+	if stored == nil || stored.isAppliedIn(history.Latest()) {
+		return nil
+	}
+	for _, applied := range history.Changes() {
+		if stored.supersedesMembership(applied.Membership) {
+			return fmt.Errorf("the recovery %s has superseded the change at height=%d", stored.getHash(), applied.Height)
+		}
+	}
+	return nil
+}
+
 // storeRecovery requires recoveryMutex.
 func (detector *ForkDetector) storeRecovery(recovery *verifiedRecovery, requiresRestart bool) error {
 	content, err := json.Marshal(recovery.Recovery)
@@ -229,6 +246,10 @@ func (detector *ForkDetector) publishRecovery(recovery *verifiedRecovery, requir
 	detector.addNotice(noticeAuthorizedRecovery, content)
 	if detector.recovery == nil || detector.recovery.getHash() != recovery.getHash() {
 		detector.addNotice(noticeRecovery, chain)
+	}
+	// The ledger can reach the recovery while that is being stored, and the node may already have reported itself as ready.
+	if recovery.isAppliedIn(detector.store.Membership().Latest()) && recovery.isAppliedIn(detector.runtime.Endpoint.Membership()) {
+		requiresRestart = false
 	}
 	detector.recovery, detector.isRestartRequired = recovery, detector.isRestartRequired || requiresRestart
 	return nil

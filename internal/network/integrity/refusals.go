@@ -137,11 +137,7 @@ func (comparer *Comparer) queryPartyNodes(ctx context.Context, fetchStatement St
 	defer cancel()
 	var comparisons sync.WaitGroup
 	defer comparisons.Wait()
-	for _, peer := range listPeers(comparer.runtime) {
-		if peer.Role != proof.RoleLog {
-			comparisons.Go(func() { _ = comparer.compareWithPeer(ctx, peer) }) // The next retry asks again.
-		}
-	}
+	comparisons.Go(func() { comparer.CompareWithPartyNodes(ctx) })
 	statement, err := fetchStatement(ctx, comparer.detector.getAcceptedEpoch())
 	if err != nil {
 		comparer.runtime.Logger.Debug("fetch a statement for a refused recovery", "error", err)

@@ -90,6 +90,11 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte,
 	if err := checkLogKeys(&checkpoint, history, expected); err != nil {
 		return err
 	}
+	if checkBranch := subscriber.config.CheckBranch; checkBranch != nil {
+		if err := checkBranch(history); err != nil {
+			return err
+		}
+	}
 	subscriber.receivedHeight.Store(uint64(max(subscriber.ReceivedHeight(), checkpoint.Height)))
 	group := &arrival{height + 1, lastHeight, time.Now()}
 	for index, batch := range batches {

@@ -37,6 +37,8 @@ type SubscriberConfig struct {
 	// OnEvidence, if not nil, receives proof that a source's log conflicts with Store or with itself.
 	// It is called concurrently, and again for as long as the conflict lasts.
 	OnEvidence func(*proof.Evidence)
+	// CheckBranch, if not nil, receives the history up to a source's checkpoint. An error refuses the batches under it.
+	CheckBranch func(*proof.MembershipHistory) error
 	// IsOverloaded may be nil. While it returns true, Server forwards no heartbeats, so the siblings select
 	// another source.
 	IsOverloaded func() bool

@@ -3,6 +3,7 @@
 package partynode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,10 +102,14 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	partyNode.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
 		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger, Trace: runtime.CommitTrace,
 		OnEvidence: partyNode.ForkDetector.ReportEvidence, IsOverloaded: partyNode.isOverloaded, OnEarlyBatch: partyNode.prepareEarly,
+		CheckBranch: partyNode.ForkDetector.CheckBranch,
 	})
+	partyNode.Comparer = integrity.NewComparer(partyNode.ForkDetector)
+	if err := partyNode.fetchMissedRecovery(ctx); err != nil {
+		return nil, cmp.Or(partyNode.Close(ctx), err)
+	}
 	runtime.SetTokenAuthenticator(partyNode.tokenGate.authenticateToken)
 	runtime.ServeMembership(store)
-	partyNode.Comparer = integrity.NewComparer(partyNode.ForkDetector)
 	statesync.Serve(runtime.Endpoint, partyNode.State)
 	runtime.Metrics.MustRegister(usageCollector{store, partyNode.State})
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", partyNode.committedCount.Load)
@@ -115,6 +120,16 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 		return max(0, float64(partyNode.Subscriber.ReceivedHeight())-float64(partyNode.State.Height()))
 	})
 	return partyNode, nil
+}
+
+// fetchMissedRecovery asks the peers before an empty ledger follows a recovery, because a lost disk may have held
+// one that supersedes it. It returns node.ErrRestart if the node has accepted a recovery.
+func (partyNode *Node) fetchMissedRecovery(ctx context.Context) error {
+	if store := partyNode.Ledger; store.Height() > 0 || partyNode.runtime.Endpoint.Membership().Epoch == store.Membership().Latest().Epoch {
+		return nil
+	}
+	partyNode.Comparer.CompareWithPartyNodes(ctx)
+	return partyNode.ForkDetector.CheckRestart()
 }
 
 func (partyNode *Node) isOverloaded() bool {
@@ -210,7 +225,7 @@ func (partyNode *Node) CheckRoots() error {
 
 // IsDisputed reports whether the node must refuse writes and label reads, however current it is.
 func (partyNode *Node) IsDisputed() bool {
-	return partyNode.ForkDetector.IsForked() || partyNode.CheckRoots() != nil
+	return partyNode.ForkDetector.IsForked() || partyNode.ForkDetector.CheckRestart() != nil || partyNode.CheckRoots() != nil
 }
 
 // GetStatus returns the status fields that do not depend on the role.
@@ -228,6 +243,8 @@ func (partyNode *Node) GetStatus() httpapi.Status {
 		status.Detail = "waiting for a peer to repair the damaged state"
 	case rootErr != nil:
 		status.Detail = rootErr.Error()
+	case partyNode.ForkDetector.CheckRestart() != nil:
+		status.Detail = "catching up: restarting to apply a recovery"
 	case partyNode.joinsLate.Load():
 		status.Detail = "catching up: restarting to join from the live rows"
 	case partyNode.isCopyingState.Load():

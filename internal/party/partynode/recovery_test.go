@@ -1,0 +1,36 @@
+package partynode_test
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/network/integrity"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
+)
+
+func TestNodeIsStaleBetweenAcceptingARecoveryAndItsRestart(t *testing.T) {
+	network := newTestNetwork(t)
+	replica, checkpoint := network.startReplica(vfs.NewMem()), network.Log.Checkpoint()
+	change, err := prooftest.ApproveAction(network.Log.Membership().Latest(), proof.ConfigAction{RecoverFork: &proof.ForkRecovery{
+		SurvivingHeight: checkpoint.Height, SurvivingRoot: checkpoint.Root, LogNodes: []proof.Node{prooftest.NewNode(100, "log100", proof.RoleLog, 0)},
+	}})
+	require.NoError(t, err)
+	chain, err := json.Marshal(proof.KeyChanges{*change})
+	require.NoError(t, err)
+	const noticeRecovery = 2
+	report := canon.AppendBytes(canon.AppendCount(ledger.AppendOptionalCheckpoint(nil, nil), 1), append([]byte{noticeRecovery}, chain...))
+	network.requireExpectedState(replica)
+
+	partyNode := replica.current.Load()
+	require.False(t, partyNode.IsDisputed())
+	partyNode.ForkDetector.AcceptReport(proof.Node{}, integrity.ReadReport(new(canon.NewReader(report))))
+	assert.False(t, partyNode.GetStatus().Ready)
+	assert.True(t, partyNode.IsDisputed())
+}
