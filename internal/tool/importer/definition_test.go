@@ -114,3 +114,12 @@ func TestImportWithoutSelectMissesRevertedDefinition(t *testing.T) {
 	}
 	bugtest.ExpectFailure(t, "journal/bugs/import-misses-reverted-definition.md", err)
 }
+
+func TestImportReadsTheHistoryOfADatabaseWithADot(t *testing.T) {
+	f := newFixture(t, "n INT, previous INT")
+	f.execute("CREATE DATABASE `acme.com` POLICY (SELECT BY ALL)")
+	f.execute("CREATE TABLE `acme.com`.t LIKE t")
+	f.execute("INSERT INTO `acme.com`.t VALUES (0, 0)")
+	f.requireImport(formatSequence(25), Options{Table: "`acme.com`.t"}, 25, 0)
+	f.requireImport("n,previous\n26,25\n", Options{Table: "`acme.com`.t", SkipsComparison: true}, 1, 0)
+}

@@ -64,7 +64,7 @@ type change struct {
 }
 
 func (l *loader) formatChangesQuery(firstHeight, lastHeight proof.Height) string {
-	return fmt.Sprintf("SELECT * FROM LEDGER_CHANGES(%s, %d, %d)", parse.QuoteString(l.name.Database+"."+l.name.Table), firstHeight, lastHeight)
+	return fmt.Sprintf("SELECT * FROM LEDGER_CHANGES(%s, %d, %d)", parse.QuoteString(table.FormatQualifiedName(l.name.Database, l.name.Table)), firstHeight, lastHeight)
 }
 
 // hasSchemaEntries reports whether the node's change list includes schema statements. That of the second release

@@ -52,7 +52,7 @@ func (f *fixture) execute(statement string) {
 func (f *fixture) queryText(query string) string { return sqltest.QueryText(f.t, f.db, query) }
 
 func (f *fixture) importFile(content string, options Options) (*Report, error) {
-	options.Table, options.Progress, options.chunkRows = "t", cli.NewProgress(io.Discard), cmp.Or(options.chunkRows, 10)
+	options.Table, options.Progress, options.chunkRows = cmp.Or(options.Table, "t"), cli.NewProgress(io.Discard), cmp.Or(options.chunkRows, 10)
 	return Run(f.ctx, cmp.Or(f.proxyDSN, f.node.FormatDSN(f.user, f.password))+f.dsnSuffix, io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))), options)
 }
 
