@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
@@ -28,11 +27,8 @@ func (session *Session) settleRefusal(text string, cause error) error {
 	earlier, err := session.settleKey(session.idempotency.key, cause)
 	code := clienterror.Build(cause).Code
 	refused := requestrecord.Statement{Fingerprint: session.computeRefusalFingerprint(text), ErrorCode: code}
-	isSameRefusal := func(other requestrecord.Statement) bool {
-		return other.Fingerprint == refused.Fingerprint && other.ErrorCode == code
-	}
 	switch {
-	case earlier != nil && isRecorded && earlier.record != nil && earlier.record.User == session.userName && slices.ContainsFunc(earlier.record.Statements, isSameRefusal):
+	case earlier != nil && isRecorded && session.matchRefusal(earlier, refused):
 		return cause
 	case earlier != nil:
 		err = earlier.newUncomparedError(cause)
@@ -45,6 +41,23 @@ func (session *Session) settleRefusal(text string, cause error) error {
 		session.idempotency.omittedErrorCode = code
 	}
 	return cmp.Or(err, cause)
+}
+
+// matchRefusal reports whether refused is the next statement in the record of earlier, and then advances the repetition past it.
+func (session *Session) matchRefusal(earlier *earlierCommit, refused requestrecord.Statement) bool {
+	index := 0
+	if count := len(earlier.matchedIndexes); count > 0 {
+		index = earlier.matchedIndexes[count-1] + 1
+	}
+	if earlier.record == nil || earlier.record.User != session.userName || index == len(earlier.record.Statements) {
+		return false
+	}
+	next := earlier.record.Statements[index]
+	if next.Fingerprint != refused.Fingerprint || next.ErrorCode != refused.ErrorCode || session.beginRepetition(earlier) != nil {
+		return false
+	}
+	earlier.matchedIndexes, session.request.statements = append(earlier.matchedIndexes, index), append(session.request.statements, requestrecord.Statement{})
+	return true
 }
 
 // joinTransaction reports whether a failed statement is part of a transaction, and starts that if autocommit is off.

@@ -119,6 +119,23 @@ func TestOversizedLocalFileSettlesTheKey(t *testing.T) {
 	}
 }
 
+func TestRepeatedRefusalDoesNotAnswerTheNextStatementWithItsText(t *testing.T) {
+	_, first := connectOrderClient(t, proof.FormatVersion)
+	conn := new(uploadingConn)
+	uploader := first.connectWrappedClient(func(socket net.Conn) net.Conn {
+		conn.Conn = socket
+		return conn
+	})
+	for range 2 {
+		conn.mebibyteCount = engine.MaxPacketSize>>20 + 1
+		require.Equal(t, "affected 0; error 1197", uploader.runRequest("split", "BEGIN", uploadedLoad))
+		conn.mebibyteCount = 0
+		require.Equal(t, "affected 0", uploader.runStatement(uploadedLoad))
+		require.Equal(t, "affected 1", uploader.runStatement(incrementText))
+		require.Equal(t, "affected 0", uploader.runStatement("COMMIT"))
+	}
+}
+
 func TestRepetitionOfATransactionThatContinuedAfterASkippedLocalFile(t *testing.T) {
 	network, unlimited := connectOrderClient(t, proof.FormatVersion)
 	limited := &server{t: t, Node: network.StartNode(1, func(config *sql.Config) { config.Engine.MemoryPoolBytes = 1 << 20 })}
