@@ -51,6 +51,23 @@ func TestTransactionWhoseQueryFailsOnStaleNodeRunsAgain(t *testing.T) {
 	f.requireCounter(1)
 }
 
+func TestTransactionWhoseExecFailsOnStaleNodeRunsAgain(t *testing.T) {
+	f, attemptCount := newFixture(t, 1), 0
+	_, err := f.RunTransaction(t.Context(), func(transaction *Transaction) error {
+		attemptCount++
+		f.servers[0].IsStale.Store(attemptCount == 1)
+		if _, err := transaction.Exec(t.Context(), staleFailureQuery); err != nil {
+			return err
+		}
+		_, err := transaction.Exec(t.Context(), "DELETE FROM missing")
+		require.EqualValues(t, 1146, sqlclient.GetErrorNumber(err))
+		return f.runIncrement(transaction)
+	})
+	require.NoError(t, err)
+	require.Equal(t, 2, attemptCount)
+	f.requireCounter(1)
+}
+
 func TestFailureStaysStaleAfterNodeHasCaughtUp(t *testing.T) {
 	f := newFixture(t, 1)
 	conn, err := acquireSession(t.Context(), f.readPool)

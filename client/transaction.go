@@ -120,6 +120,9 @@ func (t *Transaction) Exec(ctx context.Context, query string, arguments ...any) 
 	}
 	result, err := t.session.ExecContext(ctx, query, arguments...)
 	t.recordFailure(t.session.markRetryable(err))
+	if t.failure == nil {
+		t.failure = t.session.rejectStaleFailure(ctx, err)
+	}
 	// After a read error the driver ends the file normally, so the server may have loaded a part of it.
 	// After an error of the server it closes the connection.
 	if (isFileError(err) || t.failure == nil && err != nil) && loadDataPattern.MatchString(query) {

@@ -91,7 +91,12 @@ func (session *Session) runStatement(isWrite bool, run func(*txn.Transaction) er
 	if session.isExplicit || !session.isAutocommit {
 		return Commit{}, session.runAttempt(isWrite, false, run)
 	}
-	return session.runAutocommit(isWrite, run)
+	accessMode := session.accessMode
+	commit, err := session.runAutocommit(isWrite, run)
+	if errors.Is(err, txn.ErrReadOnly) {
+		session.accessMode = accessMode // As in MySQL, a refused write is not the next transaction of SET TRANSACTION.
+	}
+	return commit, err
 }
 
 func (session *Session) runAutocommit(isWrite bool, run func(*txn.Transaction) error) (_ Commit, err error) {
@@ -129,7 +134,7 @@ func (session *Session) endAutocommit(err error) {
 	accessMode, isFinal := session.accessMode, !errors.Is(err, errInvalidTemplate)
 	session.hasWriteStatement = isFinal
 	session.Rollback()
-	if !isFinal || errors.Is(err, txn.ErrReadOnly) {
+	if !isFinal {
 		session.accessMode = accessMode
 	}
 }
