@@ -29,8 +29,10 @@ func TestRareExpressionsMatchMySQL(t *testing.T) {
 
 func TestRareSpellingsOfMySQLAreAccepted(t *testing.T) {
 	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
-	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id INT PRIMARY KEY)")
+	db.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id INT PRIMARY KEY)", "SET TRANSACTION READ ONLY")
 	for _, statement := range []string{
+		"DROP TABLE IF EXISTS absent", "SELECT 1 AS é$",
 		"ALTER TABLE items", "ALTER TABLE items PACK_KEYS=DEFAULT",
 		"SET NAMES binary COLLATE binary",
 	} {
