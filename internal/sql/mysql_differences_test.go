@@ -63,3 +63,13 @@ func TestAlterTableAcceptsAQuotedEngineAndConvertToCharset(t *testing.T) {
 		"ALTER TABLE items ENGINE 'InnoDB'", "ALTER TABLE items ENGINE='InnoDB', CONVERT TO CHARSET utf8mb4 COLLATE utf8mb4_bin")
 	require.Equal(t, "utf8mb4_bin", sqltest.QueryText(t, db, "SELECT COLLATION(name) FROM items"))
 }
+
+func TestStringConstantInSubqueryUsesAnIndex(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id BIGINT PRIMARY KEY, code BIGINT, KEY (code))", "INSERT INTO items VALUES "+formatTuples("(%[1]d, %[1]d)", 5000))
+	for _, subquery := range []string{"SELECT code FROM items", "SELECT code FROM (SELECT DISTINCT code FROM items) codes"} {
+		query := "SELECT 1 WHERE '5' IN (" + subquery + ")"
+		require.Equal(t, "1", sqltest.QueryText(t, db, query))
+		require.NotContains(t, sqltest.QueryText(t, db, "EXPLAIN "+query), "Full scan")
+	}
+}

@@ -49,8 +49,9 @@ func (optimizer *optimizer) planSubquery(subquery *plan.Subquery, isCondition bo
 	needed := request{isRepeated: !isInvariant(subquery.Input), isLimited: subquery.Kind == plan.SubqueryExists}
 	tests := scalar.SplitConjunction(subquery.Test)
 	if len(tests) > 0 && isCondition && (needed.isRepeated || isSelectProjectJoin(subquery.Input)) {
-		// Only the rows that pass the test matter.
-		matches := optimizer.planNode(subquery.Input, request{conditions: tests, isRepeated: true, isLimited: true})
+		// Only the rows that pass the test matter. If the test has a constant instead of an operand's slot, the first result is cached.
+		_, correlated := splitLocal(plan.CollectWrittenSlots(subquery.Input), tests)
+		matches := optimizer.planNode(subquery.Input, request{conditions: tests, isRepeated: needed.isRepeated || len(correlated) > 0, isLimited: true})
 		if needed.isRepeated || matches.setupCost == 0 && matches.cost < fullScanCost {
 			subquery.Input = matches.node
 			return
