@@ -43,14 +43,15 @@ func newUserCommand() *cobra.Command {
 			}
 			defer conn.Close()
 			lines, err := action(conn, arguments)
+			// A stale read is reported as a warning, also if it failed. The action's result is reported even if this query fails.
+			_, _ = conn.Query("SHOW WARNINGS", func(row *sqlclient.Row) {
+				if row.Text(0) != "Error" {
+					fmt.Fprintln(subcommand.ErrOrStderr(), display.EscapeText(row.Text(0)+": "+row.Text(2)))
+				}
+			})
 			if err != nil {
 				return err
-			}
-			// A stale read is reported as a warning. The action has succeeded, so its lines are printed even if this query fails.
-			_, _ = conn.Query("SHOW WARNINGS", func(row *sqlclient.Row) {
-				fmt.Fprintln(subcommand.ErrOrStderr(), display.EscapeText(row.Text(0)+": "+row.Text(2)))
-			})
-			if *useJSON {
+			} else if *useJSON {
 				return cli.WriteJSON(subcommand.OutOrStdout(), append([]string{}, lines...))
 			}
 			for _, line := range lines {

@@ -25,3 +25,15 @@ func TestUserCommandLabelsStaleResult(t *testing.T) {
 		}
 	}
 }
+
+func TestUserCommandLabelsStaleFailure(t *testing.T) {
+	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
+	node.IsStale.Store(true)
+	var messages strings.Builder
+	command := newUserCommand()
+	command.SilenceErrors, command.SilenceUsage = true, true
+	command.SetErr(&messages)
+	command.SetArgs([]string{"show", "missing", "--dsn", node.FormatDSN(sqltest.AdminUser, sqltest.AdminPassword)})
+	require.ErrorContains(t, command.ExecuteContext(t.Context()), "no such grant")
+	require.Regexp(t, `^Warning: Stale read.*\n$`, messages.String())
+}

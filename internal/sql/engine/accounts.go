@@ -212,7 +212,7 @@ func (execution *execution) executeCommand(cached *statement) error {
 }
 
 func (session *Session) showGrants(name string) error {
-	if _, err := session.beginRead(); err != nil {
+	if err := session.beginMetadataRead(); err != nil {
 		return err
 	}
 	if err := session.user.CheckPrivileges(account.CreateUser, account.Scope{}); err != nil && name != session.userName {

@@ -80,6 +80,8 @@ type statementState struct {
 	hasSnapshot bool
 	height      proof.Height
 	isStale     bool
+	// hasStaleMetadata says that the statement looked up a name or an account on a stale node. Only a failure reports it.
+	hasStaleMetadata bool
 	// commit is set if the statement ended a transaction that may have written.
 	commit    Commit
 	hasCommit bool
@@ -158,6 +160,9 @@ func (session *Session) finishStatement(err error) error {
 		session.forbidRetry()
 	}
 	session.addWarning("Error", clientError)
+	if statement := &session.statement; statement.hasStaleMetadata {
+		statement.isStale, statement.height = true, session.engine.node.Store().Height()
+	}
 	session.warnIfStale()
 	session.affectedRowCount = -1
 	session.updateStatus()
@@ -183,9 +188,15 @@ func (session *Session) addWarning(level string, cause *sqlerror.Error) {
 // CountWarnings implements dml.Session.
 func (session *Session) CountWarnings() int { return len(session.warnings) }
 
+// beginMetadataRead is beginRead for a statement that reads the catalog or the accounts without a transaction.
+func (session *Session) beginMetadataRead() (err error) {
+	session.statement.hasStaleMetadata, err = session.beginRead()
+	return err
+}
+
 // UseDatabase selects the default database.
 func (session *Session) UseDatabase(name string) error {
-	if _, err := session.beginRead(); err != nil {
+	if err := session.beginMetadataRead(); err != nil {
 		return err
 	}
 	switch database := session.engine.node.Store().Snapshot().Catalog().FindDatabase(name); {

@@ -135,7 +135,7 @@ func (session *Session) prepareStatement(text string) (prepared *preparedStateme
 // describeQuery returns the result columns, or nil if they are not known before the query runs. It starts no transaction.
 func (execution *execution) describeQuery(cached *statement) ([]wire.Column, error) {
 	session := execution.session
-	if _, err := session.beginRead(); err != nil {
+	if err := session.beginMetadataRead(); err != nil {
 		return nil, err
 	}
 	execution.isDescribing = true

@@ -143,6 +143,9 @@ func readTerminalLine(ctx context.Context, terminal *term.Terminal, descriptor i
 func (s *Shell) runStatements(statements []string) error {
 	for _, statement := range statements {
 		if err := s.runStatement(statement); err != nil {
+			if sqlclient.GetErrorNumber(err) != 0 {
+				_ = s.printWarnings() // A warning says whether the node was stale. The statement's error takes precedence.
+			}
 			return err
 		}
 	}

@@ -31,3 +31,19 @@ func TestShellPrintsWarningOfWrite(t *testing.T) {
 	require.Equal(t, "2\n", output)
 	require.Regexp(t, `^Warning 1062: .*\nNote 1051: .*\n$`, messages)
 }
+
+func TestShellLabelsFailureOnStaleNode(t *testing.T) {
+	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
+	var output, messages strings.Builder
+	shell, err := Open(t.Context(), node.FormatDSN(sqltest.AdminUser, sqltest.AdminPassword), FormatTSV, &output, &messages)
+	require.NoError(t, err)
+	defer shell.Close()
+	for _, statement := range []string{"SELECT * FROM missing", "SHOW GRANTS FOR missing", "PREPARE p FROM 'SELECT * FROM missing'", "USE missing"} {
+		for isStale, expected := range map[bool]string{false: `^$`, true: `^Warning 1642: Stale read at ledger height [1-9].*\n$`} {
+			node.IsStale.Store(isStale)
+			messages.Reset()
+			require.Error(t, shell.RunScript(t.Context(), strings.NewReader(statement)))
+			require.Regexp(t, expected, messages.String(), statement)
+		}
+	}
+}
