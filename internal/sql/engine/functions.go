@@ -102,6 +102,11 @@ func (planner *planner) bindSessionFunction(binder *scalar.Binder, call *ast.Fun
 		planner.recordSnapshotUse()
 	}
 	bound := scalar.Call{Name: name, Type: function.resultType, Stability: function.stability, Evaluate: function.evaluateCall}
+	if key == (functionKey{"last_insert_id", 0}) {
+		if calls := planner.recordInsertIDRead(); calls.hasAssignment && calls.isOutsideCondition[call] {
+			bound.Stability = scalar.Volatile
+		}
+	}
 	for _, source := range sources {
 		argument, err := binder.Bind(source)
 		if err != nil {

@@ -123,6 +123,9 @@ type planner struct {
 	createdView *catalog.View
 	// dependsOnData is set if the plan is valid only for this execution.
 	dependsOnData bool
+	// tree is the argument of planStatement, or nil.
+	tree          ast.Statement
+	insertIDCalls *insertIDCalls
 }
 
 func (execution *execution) newPlanner(database string) *planner {
@@ -134,6 +137,7 @@ func (execution *execution) newPlanner(database string) *planner {
 
 func (planner *planner) planStatement(tree ast.Statement) (err error) {
 	defer planner.signature.Seal()
+	planner.tree = tree
 	if counter := planner.session.engine.plannedStatements; counter != nil {
 		counter.Inc()
 	}

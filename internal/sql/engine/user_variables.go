@@ -69,7 +69,11 @@ func (planner *planner) bindVariable(source *ast.ColName) (*scalar.Expr, error) 
 	if !isVariable {
 		return nil, nil
 	} else if name, isSystemVariable := strings.CutPrefix(name, "@"); isSystemVariable {
-		return bindSystemVariable(strings.ToLower(name))
+		name = strings.ToLower(name)
+		if definition, _, err := lookUpScopedVariable(name); err == nil && (definition.Name == variable.LastInsertID || definition.Name == variable.Identity) {
+			planner.recordInsertIDRead()
+		}
+		return bindSystemVariable(name)
 	}
 	name = foldVariableName(name)
 	valueType := planner.session.userVariables[name].valueType
