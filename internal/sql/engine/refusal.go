@@ -14,6 +14,7 @@ import (
 func (session *Session) RefuseCommand(command wire.RefusedCommand, cause error) error {
 	session.startStatement(command.Text)
 	session.statement.isPrepare, session.statement.isTruncated = command.IsPrepare, command.IsTruncated
+	session.statement.coversWholeText = true
 	return session.finishStatement(cause)
 }
 
@@ -70,10 +71,13 @@ func (session *Session) joinTransaction() bool {
 }
 
 // recordFailure updates the idempotency key after any error. The first statement of text failed with cause, and the others do not run.
-// The key is unaffected only if text provably neither writes nor assigns a key.
+// The key is unaffected only if the failed part of text provably neither writes nor assigns a key.
 func (session *Session) recordFailure(text string, cause error) {
 	statement, options := &session.statement, session.parserOptions
 	first, remainder := parse.CutStatement(text, options)
+	if session.conn.AllowsMultiStatements() && !statement.coversWholeText {
+		text, remainder = first, "" // The statement counts as if it had been sent alone.
+	}
 	if statement.namedText != "" {
 		first, text = statement.namedText, statement.namedText+"\n"+remainder
 	}

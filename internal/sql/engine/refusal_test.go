@@ -128,5 +128,27 @@ func TestFailedTextThatCannotWriteKeepsTheKey(t *testing.T) {
 	} {
 		assert.Regexp(t, `^error \d+; affected 0; payment$`, client.runRequest("payment", text, "ROLLBACK", "SELECT @@idempotency_key"), "text=%q", text)
 	}
-	assert.Equal(t, "error 1210; error 1568", client.runRequest("payment", "EXECUTE selection; "+incrementText, unrelatedUpdate))
+}
+
+func TestStatementsAfterAFailedReadDoNotAffectTheKey(t *testing.T) {
+	_, observer := connectOrderClient(t, proof.FormatVersion)
+	client := observer.connectClient("multiStatements=true&collation=latin1_swedish_ci", "PREPARE selection FROM 'SELECT ?'")
+	for _, text := range []string{
+		"BEGIN; SELECT * FROM missing; " + incrementText + "; COMMIT", "EXECUTE selection; " + incrementText,
+		"SELECT * FROM missing; SET idempotency_key = ''", "PREPARE invalid FROM 'SELECT * FROM missing'; EXECUTE invalid",
+	} {
+		assert.Regexp(t, `^error \d+; affected 0; payment$`, client.runRequest("payment", text, "ROLLBACK", "SELECT @@idempotency_key"), "text=%q", text)
+	}
+	// The encoding error applies to the whole text, including its write.
+	assert.Equal(t, "error 1235; error 1568", client.runRequest("payment", "DO 1; UPDATE orders SET name = 'björk'", unrelatedUpdate))
+}
+
+func TestFailedMaintenanceOrSessionStatementKeepsTheKey(t *testing.T) {
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	for _, text := range []string{
+		"CHECKSUM TABLE orders", "CHECK TABLE orders", "OPTIMIZE TABLE orders", "REPAIR TABLE orders", "HELP 'select'", "HANDLER orders OPEN", "XA RECOVER",
+		"DROP PREPARE missing", "DROP TEMPORARY TABLE IF EXISTS missing", "CREATE TEMPORARY TABLE copies (id INT PRIMARY KEY)",
+	} {
+		assert.Regexp(t, `^error \d+; affected 0; payment$`, client.runRequest("payment", text, "ROLLBACK", "SELECT @@idempotency_key"), "text=%q", text)
+	}
 }

@@ -89,6 +89,8 @@ type statementState struct {
 	isPrepare bool
 	// isTruncated says that only a prefix of the text was received.
 	isTruncated bool
+	// coversWholeText says that an error applies to every statement of the text, because they do not run one by one.
+	coversWholeText bool
 	// namedText is the text of the named statement of a PREPARE or EXECUTE that has ended.
 	namedText string
 }

@@ -104,7 +104,7 @@ type preparedStatement struct {
 // Prepare implements wire.Session.
 func (session *Session) Prepare(text string) (wire.Statement, error) {
 	session.startStatement(text)
-	session.statement.isPrepare = true
+	session.statement.isPrepare, session.statement.coversWholeText = true, true
 	prepared, err := session.prepareStatement(text)
 	return prepared, session.finishStatement(err)
 }

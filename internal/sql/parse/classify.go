@@ -14,13 +14,17 @@ var (
 	// nonWriteKeywords start the statements that read, or that act only on a session.
 	nonWriteKeywords = []string{
 		"SELECT", "TABLE", "VALUES", "DO", "SHOW", "EXPLAIN", "DESCRIBE", "DESC", "SET", "USE", "KILL", "DEALLOCATE", "FLUSH", "ANALYZE",
-		"BEGIN", "START", "COMMIT", "ROLLBACK", "SAVEPOINT", "RELEASE", "LOCK", "UNLOCK",
+		"BEGIN", "START", "COMMIT", "ROLLBACK", "SAVEPOINT", "RELEASE", "LOCK", "UNLOCK", "XA",
+		"CHECK", "CHECKSUM", "OPTIMIZE", "REPAIR", "HELP", "HANDLER",
 	}
+	// nonWritePhrases start the statements that act only on a session, although their keyword is in writeKeywords.
+	nonWritePhrases = []string{"DROP PREPARE", "DROP TEMPORARY", "CREATE TEMPORARY"}
 )
 
 // IsWriteStatement reports whether the main keyword of text is that of a write. The rest of text may be invalid.
 func IsWriteStatement(text string) bool {
-	return newCursor(text, Options{}).findMainKeyword().matchesAny(writeKeywords...)
+	cursor := newCursor(text, Options{})
+	return !slices.ContainsFunc(nonWritePhrases, cursor.accept) && cursor.findMainKeyword().matchesAny(writeKeywords...)
 }
 
 // IsRowWriteStatement is IsWriteStatement for the writes that can be part of a transaction.
@@ -40,7 +44,8 @@ func MayWrite(text string, options Options) bool {
 		if cursor.current.matchesAny("(", ";") {
 			continue
 		}
-		if cursor.accept("SET PASSWORD") || !cursor.findMainKeyword().matchesAny(nonWriteKeywords...) && cursor.current.text != "(" {
+		if cursor.accept("SET PASSWORD") ||
+			!slices.ContainsFunc(nonWritePhrases, cursor.accept) && !cursor.findMainKeyword().matchesAny(nonWriteKeywords...) && cursor.current.text != "(" {
 			return true
 		}
 		cursor.skipToStatementEnd()
