@@ -74,7 +74,7 @@ type Ticket interface {
 	ExcludeClaimsOfWrite(row RowAccess)
 	// ExcludeClaimsOfSource is ExcludeClaims for a row that a write statement reads. MaxClaimExclusions applies to these separately.
 	ExcludeClaimsOfSource(row RowAccess, isShared bool)
-	// CanExcludeClaims reports whether the ticket has fewer than MaxClaimExclusions locks: of source rows if isSource, or else of other rows.
+	// CanExcludeClaims reports whether the ticket has locked fewer than MaxClaimExclusions rows: source rows if isSource, or else other rows.
 	CanExcludeClaims(isSource bool) bool
 	// PlanReads reports whether reads would probably conflict, unless they are repeated after WaitForReads. It does not retain the slice.
 	PlanReads(progress Progress, reads []RowAccess) bool

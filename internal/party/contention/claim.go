@@ -53,7 +53,7 @@ func (ticket *Ticket) claimRows(ctx context.Context, progress txn.Progress, requ
 // ExcludeClaims implements txn.Ticket.
 func (ticket *Ticket) ExcludeClaims(row txn.RowAccess, isShared bool) {
 	if ticket.CanExcludeClaims(false) {
-		ticket.excludeClaimsByID(newRowID(row.Schema.ID, row.Key), isShared, ticket.countLocks(false) >= priorityLockCount)
+		ticket.excludeClaimsByID(newRowID(row.Schema.ID, row.Key), isShared, len(ticket.locks)-ticket.sourceLockCount >= priorityLockCount)
 	}
 }
 
@@ -67,27 +67,25 @@ func (ticket *Ticket) ExcludeClaimsOfWrite(row txn.RowAccess) {
 
 // ExcludeClaimsOfSource implements txn.Ticket.
 func (ticket *Ticket) ExcludeClaimsOfSource(row txn.RowAccess, isShared bool) {
+	previousRowCount := ticket.rowCount
 	if ticket.CanExcludeClaims(true) && ticket.excludeClaimsByID(newRowID(row.Schema.ID, row.Key), isShared, len(ticket.locks) >= priorityLockCount) {
 		ticket.sourceLockCount++
+		ticket.sourceRowCount += ticket.rowCount - previousRowCount
 	}
 }
 
 // CanExcludeClaims implements txn.Ticket.
 func (ticket *Ticket) CanExcludeClaims(isSource bool) bool {
-	return ticket.countLocks(isSource) < txn.MaxClaimExclusions
-}
-
-func (ticket *Ticket) countLocks(isSource bool) int {
 	if isSource {
-		return ticket.sourceLockCount
+		return ticket.sourceRowCount < txn.MaxClaimExclusions
 	}
-	return len(ticket.locks) - ticket.sourceLockCount
+	return ticket.rowCount-ticket.sourceRowCount < txn.MaxClaimExclusions
 }
 
 func (ticket *Ticket) excludeClaimsByID(id rowID, isShared, isBulk bool) (isAdded bool) {
 	lock := ticket.scheduler.locks.excludeClaims(id, ticket, !isShared, isBulk)
 	if lock != nil {
-		ticket.locks = append(ticket.locks, lock)
+		ticket.addLock(lock)
 	}
 	return lock != nil
 }
@@ -157,7 +155,7 @@ func (ticket *Ticket) tryLockRows(rows []txn.RowAccess) (lockedID rowID, isAcqui
 		if !ticket.scheduler.locks.tryLock(lock) {
 			return lock.row, false
 		}
-		ticket.locks = append(ticket.locks, lock)
+		ticket.addLock(lock)
 	}
 	return 0, true
 }

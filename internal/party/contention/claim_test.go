@@ -194,3 +194,31 @@ func TestRepeatedWritesOfARowCountAsOneLock(t *testing.T) {
 		require.ErrorIs(t, err, txn.ErrLocked)
 	})
 }
+
+func TestUpgradedLocksCountAsOneRow(t *testing.T) {
+	for name, lockRow := range map[string]func(*Ticket, txn.RowAccess){
+		"write": func(ticket *Ticket, row txn.RowAccess) {
+			ticket.ExcludeClaims(row, true)
+			ticket.ExcludeClaimsOfWrite(row)
+		},
+		"read": func(ticket *Ticket, row txn.RowAccess) {
+			ticket.ExcludeClaims(row, true)
+			ticket.ExcludeClaims(row, false)
+		},
+		"source": func(ticket *Ticket, row txn.RowAccess) {
+			ticket.ExcludeClaimsOfSource(row, true)
+			ticket.ExcludeClaimsOfSource(row, false)
+		},
+	} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			holder, isSource := &Ticket{scheduler: f.Scheduler}, name == "source"
+			for id := range int64(txn.MaxClaimExclusions) {
+				lockRow(holder, f.listRows(stockColumn, id)[0])
+			}
+			_, _, err := f.lockRows(txn.LockRequest{Rows: f.listRows(stockColumn, txn.MaxClaimExclusions-1), Mode: txn.LockOrFail})
+			require.ErrorIs(t, err, txn.ErrLocked, name)
+			require.False(t, holder.CanExcludeClaims(isSource), name)
+			require.True(t, holder.CanExcludeClaims(!isSource), name)
+		})
+	}
+}

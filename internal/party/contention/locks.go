@@ -48,6 +48,8 @@ type rowLock struct {
 	isClaimed bool
 	// isBulk selects Leader.AddBulkLock.
 	isBulk bool
+	// isFirst says that the owner has no earlier lock of the row. It releases no lock before its later ones.
+	isFirst bool
 }
 
 func (lock *rowLock) hasColumns() bool { return lock.columns != 0 }
@@ -122,6 +124,7 @@ func (locks *lockTable) appendLock(lock *rowLock) *lockQueue {
 	} else if !lock.isBulk && queue.hasOnlyBulkLocks() {
 		locks.leader.SetLocked(lease.ID(lock.row), true)
 	}
+	lock.isFirst = !slices.ContainsFunc(queue.locks, func(earlier *rowLock) bool { return earlier.owner == lock.owner })
 	queue.locks = append(queue.locks, lock)
 	return queue
 }

@@ -34,6 +34,8 @@ type Ticket struct {
 	lockingStart statementStart
 	// writeLockCount and sourceLockCount count the locks of ExcludeClaimsOfWrite and ExcludeClaimsOfSource, which last until Release.
 	writeLockCount, sourceLockCount int
+	// rowCount counts the distinct rows of locks, and sourceRowCount those that ExcludeClaimsOfSource locked first.
+	rowCount, sourceRowCount int
 	// hasPolled says that the leader has polled the nodes for the last statement with NOWAIT or SKIP LOCKED.
 	hasPolled bool
 	// hasExposedRead says that the transaction has read a contended column whose writers no lock excludes.
@@ -216,8 +218,8 @@ func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (pr
 			continue
 		}
 		lock := &rowLock{row: read.id, columns: read.Columns, owner: ticket, isExplicit: read.isLocking}
-		ticket.locks = append(ticket.locks, lock)
 		hasWaited, err := scheduler.locks.acquireLock(ctx, lock, deadline)
+		ticket.addLock(lock)
 		if err != nil {
 			refusal := scheduler.refuseLock(read.RowAccess)
 			return 0, cmp.Or(ctx.Err(), refusal)
@@ -279,10 +281,23 @@ func (scheduler *Scheduler) refuseLock(row txn.RowAccess) error {
 		txn.ErrOverloaded, row.Schema.QualifiedName(), row.Schema.FormatKey(table.PrimaryIndex, row.Key))
 }
 
+// addLock takes a lock that is already in the lock table.
+func (ticket *Ticket) addLock(lock *rowLock) {
+	ticket.locks = append(ticket.locks, lock)
+	if lock.isFirst {
+		ticket.rowCount++
+	}
+}
+
 // releaseFrom keeps the first lockCount locks and leaseCount leases.
 func (ticket *Ticket) releaseFrom(lockCount, leaseCount int) {
 	for _, held := range ticket.leases[leaseCount:] {
 		held.Release(0)
+	}
+	for _, lock := range ticket.locks[lockCount:] {
+		if lock.isFirst {
+			ticket.rowCount--
+		}
 	}
 	ticket.scheduler.locks.releaseLocks(ticket.locks[lockCount:])
 	ticket.locks, ticket.leases = ticket.locks[:lockCount], ticket.leases[:leaseCount]
