@@ -36,10 +36,7 @@ func (service *logNode) registerOperatorInterface() {
 	runtime.SetStatusSource(service.buildStatus)
 
 	service.syncDuration = runtime.RegisterLatencyHistogram("log_sync_seconds", "Duration of a sync of the ledger.")
-	runtime.RegisterCounter("log_overload_rejections_total", "Submissions rejected because their party's queue was full.", func() (count uint64) {
-		service.update(func(core *consensus.Node) { count = core.GetOverloadCount() })
-		return count
-	})
+	runtime.RegisterCounter("log_overload_rejections_total", "Submissions rejected because their party's queue was full.", service.overloadCount.Load)
 	runtime.RegisterGauge("log_term", "Raft term; it increases with each election.", func() float64 {
 		return float64(service.status.Load().Term)
 	})
@@ -96,8 +93,7 @@ func (service *logNode) buildStatus() httpapi.Status {
 }
 
 func (service *logNode) describeAwaitedVoters() string {
-	var names []string
-	service.update(func(core *consensus.Node) { names = core.ListAwaitedVoters() })
+	names := *service.awaitedVoters.Load()
 	if awaitedNames := service.agreement.awaitedNames.Load(); awaitedNames != nil {
 		names = *awaitedNames
 	}

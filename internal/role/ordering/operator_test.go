@@ -1,8 +1,11 @@
 package ordering
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,8 +15,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 func TestResumeIsRefusedUnlessThePartiesConfirmTheLog(t *testing.T) {
@@ -59,4 +66,35 @@ func TestResumeIsRefusedUnlessThePartiesConfirmTheLog(t *testing.T) {
 	require.NoError(t, RequestResume(t.Context(), second, request), "log2 lacks batches, but log1 has them")
 	require.NoError(t, RequestResume(t.Context(), first, request))
 	parties[0].commit()
+}
+
+func TestRecoveringNodeServesItsStatusDuringABlockedWrite(t *testing.T) {
+	t.Parallel()
+	network := openNetwork(t, 3)
+	blocked := make(chan struct{})
+	// The state machine logs this message during the input that ends the recovery.
+	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+		if attribute.Key == slog.MessageKey && attribute.Value.String() == "taking part in consensus" {
+			close(blocked)
+			<-t.Context().Done()
+		}
+		return attribute
+	}}))
+	config, _ := network.loadConfig("log1")
+	result := make(chan error, 1)
+	go func() { result <- node.RunWithConfig(t.Context(), config, vfs.Default, logger, proof.RoleLog, Run) }()
+	t.Cleanup(func() { require.NoError(t, <-result) })
+	network.waitForStatus("log1", func(status httpapi.Status) bool { return strings.HasSuffix(status.Detail, "no answer from log2, log3") })
+	network.startNodes(vfs.Default, "log2", "log3")
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout)
+	defer cancel()
+	select {
+	case <-blocked:
+	case <-ctx.Done():
+		t.Fatal("log1 did not end its recovery")
+	}
+
+	var status httpapi.Status
+	require.NoError(t, apiclient.CallOwnNode(ctx, config, http.MethodGet, "/v1/status", nil, &status))
+	require.False(t, status.Ready)
 }

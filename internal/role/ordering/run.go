@@ -53,6 +53,10 @@ type logNode struct {
 	statusChanges notify.Signal
 	// updateStart is the monotonic time at which the running update began, or 0.
 	updateStart atomic.Int64
+	// The status and the metrics read these copies, because a blocked write holds mutex.
+	// awaitedVoters is current only while the node is recovering or has no leader.
+	overloadCount atomic.Uint64
+	awaitedVoters atomic.Pointer[[]string]
 
 	syncDuration prometheus.Histogram
 }
@@ -185,7 +189,12 @@ func (service *logNode) update(input func(*consensus.Node)) {
 		service.timer.Reset(deadline - now)
 	}
 	service.stages.observeHeights(service.store.Height(), service.store.CheckpointHeight())
-	if status, published := service.core.Status(), service.status.Load(); published == nil || status != *published {
+	status := service.core.Status()
+	service.overloadCount.Store(service.core.GetOverloadCount())
+	if status.IsRecovering || status.Leader == 0 {
+		service.awaitedVoters.Store(new(service.core.ListAwaitedVoters()))
+	}
+	if published := service.status.Load(); published == nil || status != *published {
 		service.status.Store(new(status))
 		service.statusChanges.Broadcast()
 	}

@@ -3,11 +3,13 @@ package ordering_test
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/party/partynode/partynodetest"
 	"github.com/vinterhall/vinterdb/internal/role/ordering"
@@ -37,6 +39,17 @@ func TestLeaderWithAStalledDiskReportsNoLeadership(t *testing.T) {
 	status := network.WaitForStatus(logNode, func(status httpapi.Status) bool { return !*status.Leader })
 	require.False(t, status.Ready)
 	require.Contains(t, status.Detail, "disk")
+	scrapeResults := make(chan error, 1)
+	go func() {
+		_, err := logNode.Metrics.Gather()
+		scrapeResults <- err
+	}()
+	select {
+	case err := <-scrapeResults:
+		require.NoError(t, err)
+	case <-time.After(clustertest.Timeout):
+		t.Fatal("the collection of metrics waits for the blocked write")
+	}
 
 	close(resumed)
 	network.WaitForStatus(logNode, isLeader)
