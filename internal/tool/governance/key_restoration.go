@@ -18,7 +18,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
-	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -67,7 +66,7 @@ func (proposal *Proposal) checkRecoveryEffect(ctx context.Context, config nodeco
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryEffectTimeout)
 	defer cancel()
-	for relay.SurveyCheckpoints(ctx, endpoint, recovered).PartyCount == 0 {
+	for !integrity.IsRecoveryFollowed(ctx, endpoint, trust) {
 		if notify.Sleep(ctx, time.Second) != nil {
 			return fmt.Errorf("this would %s, but neither this node nor a reachable party follows the recovery. "+
 				"If it was submitted, let the node run until it has received the recovery, and repeat the command", consequence)
