@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -129,10 +130,20 @@ func acquireSession(ctx context.Context, pool *sql.DB) (acquired session, err er
 			acquired.node = raw.(*connection).node
 			return nil
 		})
-	} else if sqlclient.ClassifyError(err) != sqlclient.Permanent && errors.As(err, new(connectError)) {
+	} else if hasTransientCause(err) && errors.As(err, new(connectError)) {
 		err = retryableError{err}
 	}
 	return acquired, err
+}
+
+// hasTransientCause reports whether any node's failure in err may pass. One node's refusal is not final, because
+// a stale node refuses the login for an account or database that it has not received.
+func hasTransientCause(err error) bool {
+	var joined interface{ Unwrap() []error }
+	if errors.As(err, &joined) {
+		return slices.ContainsFunc(joined.Unwrap(), hasTransientCause)
+	}
+	return sqlclient.ClassifyError(err) != sqlclient.Permanent
 }
 
 // classifyError also tells a lost connection from the errors that the driver raises before it sends anything.

@@ -3,10 +3,14 @@ package client
 import (
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"errors"
+	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
@@ -247,4 +251,29 @@ func TestRefusedQueryLeavesNoTransactionOnItsConnection(t *testing.T) {
 	_, err := f.Exec(ctx, increment)
 	require.NoError(t, err)
 	f.requireCounter(1)
+}
+
+// failingConnector returns err for every connection.
+type failingConnector struct {
+	driver.Connector
+	err error
+}
+
+func (c failingConnector) Connect(context.Context) (driver.Conn, error) { return nil, c.err }
+
+// A stale node refuses the login for an account or database that it has not received.
+func TestRefusedLoginIsFinalOnlyIfNoNodeHasATransientFailure(t *testing.T) {
+	isRetried := func(nodeErrors ...error) bool {
+		pool := sql.OpenDB(failingConnector{err: connectError{fmt.Errorf("no node is usable: %w", errors.Join(nodeErrors...))}})
+		defer pool.Close()
+		_, err := acquireSession(t.Context(), pool)
+		return errors.As(err, new(retryableError))
+	}
+	for _, refusal := range []error{&mysql.MySQLError{Number: 1045}, &mysql.MySQLError{Number: 1049}} {
+		require.False(t, isRetried(refusal, refusal))
+		for _, transient := range []error{syscall.ECONNREFUSED, &mysql.MySQLError{Number: 1040}} {
+			require.True(t, isRetried(refusal, transient))
+			require.True(t, isRetried(errors.Join(transient, refusal), refusal))
+		}
+	}
 }
