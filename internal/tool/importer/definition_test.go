@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -122,4 +123,18 @@ func TestImportReadsTheHistoryOfADatabaseWithADot(t *testing.T) {
 	f.execute("INSERT INTO `acme.com`.t VALUES (0, 0)")
 	f.requireImport(formatSequence(25), Options{Table: "`acme.com`.t"}, 25, 0)
 	f.requireImport("n,previous\n26,25\n", Options{Table: "`acme.com`.t", SkipsComparison: true}, 1, 0)
+}
+
+func TestStaleNodeThatLacksTheDatabaseIsRetried(t *testing.T) {
+	f := newFixture(t, "n INT")
+	config, err := mysql.ParseDSN(f.node.FormatDSN(f.user, f.password))
+	require.NoError(t, err)
+	config.DBName = ""
+	f.proxyDSN = config.FormatDSN()
+	_, err = f.importFile("n\n1\n", Options{})
+	require.ErrorContains(t, err, "the DSN names no database")
+
+	f.node.IsStale.Store(true)
+	_, err = f.importFile("n\n1\n", Options{Table: "missing.t", retryTimeout: time.Millisecond})
+	require.Regexp(t, `after \d+ attempts: .* is stale`, err)
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/client"
 	"github.com/vinterhall/vinterdb/internal/base/cli"
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
@@ -125,13 +126,22 @@ func openClient(ctx context.Context, dsn string, options Options) (*client.Clien
 	} else if config.Params == nil {
 		config.Params = map[string]string{}
 	}
-	if config.DBName == "" { // LEDGER_CHANGES of the second release needs a default database.
+	lacksDatabase := config.DBName == ""
+	if lacksDatabase { // LEDGER_CHANGES of the second release needs a default database.
 		config.DBName, _ = table.SplitQualifiedName(options.Table, "")
 	}
 	config.ParseTime = false // Stored values are compared as text.
 	// An ID of 0 in the file must stay 0. The server is strict in every mode.
 	config.Params["sql_mode"] = "'NO_AUTO_VALUE_ON_ZERO'"
-	return client.Open(ctx, client.Config{DSNs: []string{config.FormatDSN()}, RetryTimeout: options.retryTimeout})
+	connectClient := func() (*client.Client, error) {
+		return client.Open(ctx, client.Config{DSNs: []string{config.FormatDSN()}, RetryTimeout: options.retryTimeout})
+	}
+	db, err := connectClient()
+	if lacksDatabase && sqlclient.GetErrorNumber(err) == unknownDatabaseNumber {
+		config.DBName = "information_schema" // The node may be stale. readTarget waits until it is current.
+		return connectClient()
+	}
+	return db, err
 }
 
 // target is the table that receives the rows.
