@@ -13,6 +13,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -248,9 +249,9 @@ func (client Client) RepairDamage(ctx context.Context, store *state.Store, damag
 // RepairWhenPossible repeats RepairDamage until a peer is reachable and has caught up, or none can help.
 // It also ends when a missing or altered archive object has been restored.
 func (client Client) RepairWhenPossible(ctx context.Context, store *state.Store, damage *state.DamageError) error {
-	isInArchive := store.FindSealedDamage(damage.Table, damage.Index) != nil
 	for {
-		if isInArchive && store.IsRepaired(damage) {
+		if archive.IsObjectRestored(damage) {
+			client.Logger.Info("the archive object is readable again", "table", damage.Table, "version", damage.Index)
 			return nil
 		}
 		start := time.Now()

@@ -92,8 +92,11 @@ func (file *File) ReadAt(destination []byte, offset int64) (length int, _ error)
 		if position < 0 || position >= file.size {
 			return length, io.EOF
 		}
-		content, err := file.readFrame(int(position / frameBytes))
-		if err != nil {
+		frameIndex := int(position / frameBytes)
+		content, err := file.readFrame(frameIndex)
+		if errors.Is(err, durable.ErrCorrupt) {
+			return length, &objectDamageError{file, frameIndex, err}
+		} else if err != nil {
 			return length, err
 		}
 		length += copy(destination[length:], content[position%frameBytes:])

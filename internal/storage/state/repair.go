@@ -206,7 +206,7 @@ func (store *Store) repairGroups(log *recordlog.Log, damage *DamageError, peer P
 		}
 	}
 	for ; group <= lastGroup; group++ {
-		if err := store.repairGroup(log, group*recordlog.GroupLength, peer, fetchGroup); err != nil {
+		if err := store.repairGroup(log, damage.Table, group*recordlog.GroupLength, peer, fetchGroup); err != nil {
 			return fmt.Errorf("repair table=%d from index=%d: %w", damage.Table, group*recordlog.GroupLength, err)
 		}
 	}
@@ -214,7 +214,7 @@ func (store *Store) repairGroups(log *recordlog.Log, damage *DamageError, peer P
 	return err
 }
 
-func (store *Store) repairGroup(log *recordlog.Log, firstIndex uint64, peer Peer, fetchGroup groupFetcher) (err error) {
+func (store *Store) repairGroup(log *recordlog.Log, id table.ID, firstIndex uint64, peer Peer, fetchGroup groupFetcher) (err error) {
 	var start recordlog.Extent
 	if firstIndex > 0 {
 		start.RecordBytes, err = log.FindRecordEnd(firstIndex - 1)
@@ -230,6 +230,13 @@ func (store *Store) repairGroup(log *recordlog.Log, firstIndex uint64, peer Peer
 	var payloadBytes uint64
 	for _, record := range records {
 		payloadBytes += uint64(len(record.Payload))
+	}
+	// Unsealing gives up a missing object, which may still return. So the peer must have all of its records.
+	for _, lostIndex := range log.ListLostGroups(start.RecordBytes, payloadBytes) {
+		request, _ := store.FindSealedGroup(id, proof.VersionIndex(lostIndex))
+		if _, err := peer.FetchPatch(request); err != nil {
+			return fmt.Errorf("fetch index=%d of a damaged archive object: %w", lostIndex, err)
+		}
 	}
 	if err := log.UnsealRecords(start.RecordBytes, payloadBytes); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -40,8 +41,13 @@ func (pass *scrubPass) repairDamage(damage *DamageError) error {
 	if pass.repairCount == maxRepairCount {
 		return fmt.Errorf("%w: %d repairs had no effect: %s", ErrCorrupt, maxRepairCount, damage.Error())
 	}
-	pass.repairCount++
-	return pass.hooks.Repair(damage)
+	if err := pass.hooks.Repair(damage); err != nil {
+		return err
+	}
+	if !archive.IsObjectRestored(damage) { // A group can span many archive objects, which may return one at a time.
+		pass.repairCount++
+	}
+	return nil
 }
 
 // Scrub checks everything up to the last sync point, while the store stays in use. It rehashes every

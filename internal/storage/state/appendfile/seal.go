@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 )
 
 const (
@@ -68,14 +69,33 @@ func (file *File) Unseal(offset, length uint64) error {
 	}
 	defer file.directory.ReopenFiles()
 	file.sealedEnd, file.unsealTime = 0, time.Now()
-	for next := offset / BlockSize * BlockSize; next < offset+length+2*uncachedWindowSize; {
-		chunk := file.chunks.FindChunk(next)
+	for _, chunk := range file.listChunksToUnseal(offset, length) {
 		if err := file.directory.Archive.Unseal(file.getPath(chunk.Name)); errors.Is(err, durable.ErrCorrupt) {
 			return fmt.Errorf("%w: %w", ErrCorrupt, err)
 		} else if err != nil {
 			return err
 		}
-		next = chunk.End
 	}
 	return nil
+}
+
+// ListLostRanges returns the bytes that Unseal with the same arguments would now replace with zeros.
+func (file *File) ListLostRanges(offset, length uint64) (ranges []archive.ByteRange) {
+	if file.directory.Archive == nil {
+		return nil
+	}
+	for _, chunk := range file.listChunksToUnseal(offset, length) {
+		for _, lost := range file.directory.Archive.ListDamagedRanges(file.getPath(chunk.Name)) {
+			ranges = append(ranges, archive.ByteRange{Start: chunk.Start + lost.Start, End: chunk.Start + lost.End})
+		}
+	}
+	return ranges
+}
+
+func (file *File) listChunksToUnseal(offset, length uint64) (chunks []durable.Chunk) {
+	for next := offset / BlockSize * BlockSize; next < offset+length+2*uncachedWindowSize; {
+		chunk := file.chunks.FindChunk(next)
+		chunks, next = append(chunks, chunk), chunk.End
+	}
+	return chunks
 }

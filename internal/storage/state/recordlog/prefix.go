@@ -152,6 +152,23 @@ func (log *Log) SealPrefix(ctx context.Context) (isDone bool, err error) {
 // UnsealRecords is appendfile.File.Unseal for the records file.
 func (log *Log) UnsealRecords(offset, length uint64) error { return log.records.Unseal(offset, length) }
 
+// ListLostGroups returns the first index of each group that UnsealRecords with the same arguments would now damage,
+// in ascending order. If the offsets file is damaged too, the result is approximate.
+func (log *Log) ListLostGroups(offset, length uint64) (firstIndexes []uint64) {
+	countGroupsBefore := func(endOffset uint64) int {
+		return sort.Search(int(log.GetPrefix().End()/GroupLength), func(group int) bool {
+			groupOffset, err := readOffset(log.offsets.NewReader(computeOffsetBytes(uint64(group) * GroupLength)))
+			return err != nil || groupOffset >= endOffset
+		})
+	}
+	for _, lost := range log.records.ListLostRanges(offset, length) {
+		for group, endGroup := max(countGroupsBefore(lost.Start+1)-1, 0), countGroupsBefore(lost.End); group < endGroup; group++ {
+			firstIndexes = append(firstIndexes, uint64(group)*GroupLength)
+		}
+	}
+	return slices.Compact(firstIndexes)
+}
+
 // SplitRange covers the records from first toward end, which follow the prefix, with subtrees of at most maxBytes and
 // MaxSegmentRecords, as far as MinSegmentLevel allows. It stops once they have totalBytes.
 func (log *Log) SplitRange(first, end, maxBytes, totalBytes uint64) (subtrees []Subtree, _ error) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
 )
 
@@ -55,8 +56,8 @@ func (scrubber *Scrubber) restartGroup() {
 }
 
 // CheckNextGroup checks one group. After a *CorruptionError, reads of that group fail until
-// RewriteGroup, and the next call checks it again. An edit that also replaced the tree nodes cannot
-// be located; it is reported at the end as a plain appendfile.ErrCorrupt.
+// RewriteGroup or the return of its archive object, and the next call checks it again. An edit that also
+// replaced the tree nodes cannot be located; it is reported at the end as a plain appendfile.ErrCorrupt.
 func (scrubber *Scrubber) CheckNextGroup() (isDone bool, err error) {
 	prefix := scrubber.log.prefix.Load()
 	scrubber.skipPrefix(prefix)
@@ -75,7 +76,8 @@ func (scrubber *Scrubber) CheckNextGroup() (isDone bool, err error) {
 	}
 	if errors.Is(err, appendfile.ErrCorrupt) {
 		scrubber.restartGroup()
-		if _, isInSource := errors.AsType[*CorruptionError](err); !isInSource {
+		// The archive authenticates every read, so reads of a damaged object fail until it is restored or repaired.
+		if _, isInSource := errors.AsType[*CorruptionError](err); !isInSource && !archive.IsObjectDamage(err) {
 			scrubber.log.damagedGroupEnd.Store(firstIndex + GroupLength)
 		}
 	} else if err == nil && checked.RecordCount()%GroupLength == 0 {
