@@ -11,6 +11,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 )
 
 func TestDamagedNodesRecoverFromAFork(t *testing.T) {
@@ -40,4 +41,25 @@ func TestDamagedNodesRecoverFromAFork(t *testing.T) {
 	require.Equal(t, "agreed price 4711", n.queryString("party3-replica1", "SELECT note FROM prices WHERE id = 1"))
 	require.Equal(t, resumed.StateDigest.String(), n.queryString("party3-replica1", fmt.Sprintf("SELECT LEDGER_DIGEST(%d)", resumed.Height)))
 	n.requireOnlyAlarms(alarmstore.KindCorruptState, alarmstore.KindFork, alarmstore.KindRollback, alarmstore.KindRetiredKeyFork)
+}
+
+func TestRecoveryReachesNodesThatWaitForARepair(t *testing.T) {
+	n, damagedNames := startNetwork(t, cluster.Options{}), []string{"party3-verifier", "party3-replica1"}
+	n.waitForQuorum(n.insertPrice("party1-replica1", 1).Height)
+	n.StopNodes("party1-replica1")
+	abandoned := n.commitStatement("party3-replica1", "INSERT INTO prices VALUES (2, 'abandoned')")
+	for _, name := range damagedNames {
+		n.WaitForStatus(name, func(status httpapi.Status) bool { return status.Height >= abandoned.Height })
+	}
+	n.StopNodes(damagedNames...)
+	n.recoverWithoutParty3()
+
+	for _, name := range damagedNames {
+		// Replay reads the damaged version at its start, and no peer has as many versions of the table.
+		editStoredPrices(t, filepath.Join(n.GetNode(name).DataDirectory, "state"))
+		require.NoError(t, n.StartNode(name))
+		n.waitForSecondEpoch(name)
+	}
+	n.waitForAlarms(damagedNames, alarmstore.KindCorruptState)
+	require.Equal(t, "agreed price 4711", n.queryString("party3-replica1", "SELECT GROUP_CONCAT(note) FROM prices"))
 }

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -58,13 +61,39 @@ func (partyNode *Node) recoverState(ctx context.Context, cause error) error {
 	return fmt.Errorf("%w: %w", node.ErrRestart, cause)
 }
 
+// repairClosedState also returns nil, without a repair, if ctx is canceled or a fork recovery is pending. Peers that have rolled
+// back cannot prove versions under the abandoned roots, so the rollback at the next start handles the damage.
 func (partyNode *Node) repairClosedState(ctx context.Context, damage *state.DamageError) error {
 	store, err := state.Open(partyNode.getStateOptions())
 	if err != nil {
 		return err
 	}
 	statesync.Serve(partyNode.runtime.Endpoint, store) // Two damaged nodes can repair each other.
-	return errors.Join(partyNode.getStateClient().RepairWhenPossible(ctx, store, damage), store.Close())
+	repairContext, cancelRepair := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() {
+		defer cancelRepair()
+		partyNode.waitForForkRecovery(repairContext)
+	})
+	err = partyNode.getStateClient().RepairWhenPossible(repairContext, store, damage)
+	if repairContext.Err() != nil && errors.Is(err, context.Canceled) {
+		err = nil
+	}
+	cancelRepair()
+	watcher.Wait()
+	return errors.Join(err, store.Close())
+}
+
+// waitForForkRecovery polls the peers until the node has accepted a recovery that needs a restart, or ctx ends.
+func (partyNode *Node) waitForForkRecovery(ctx context.Context) {
+	const pollInterval = time.Second
+	comparer := partyNode.Comparer
+	if comparer == nil { // Open found the damage.
+		comparer = integrity.NewComparer(partyNode.ForkDetector)
+	}
+	for partyNode.ForkDetector.CheckRestart() == nil && notify.Sleep(ctx, pollInterval) == nil {
+		comparer.CompareWithPartyNodes(ctx)
+	}
 }
 
 // startRebuild renames the closed state, so that the next start builds a new one. A defect in this program
