@@ -3,6 +3,7 @@ package integrity
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,8 +14,10 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -58,8 +61,9 @@ func (detector *ForkDetector) getBranchPath(id string) string {
 	return detector.runtime.FS.PathJoin(detector.runtime.GetDataPath(BranchDirectoryName), id+branchFileSuffix)
 }
 
-// saveBranch durably copies the batches from firstHeight to the end of the ledger.
-func (detector *ForkDetector) saveBranch(firstHeight proof.Height) error {
+// saveBranch durably copies the batches from firstHeight to the end of the ledger. It omits damaged ones, but a missing
+// archive object may return, so it repeats such reads every second, up to retryCount times in total.
+func (detector *ForkDetector) saveBranch(ctx context.Context, firstHeight proof.Height, retryCount int) error {
 	branch := Branch{ID: FormatBranchID(detector.store.LastHeader()), FirstHeight: firstHeight, LastHeight: detector.store.Height()}
 	if checkpoint := detector.store.Checkpoint(); checkpoint != nil {
 		branch.Checkpoint = new(detector.store.Membership().ProveCheckpoint(*checkpoint))
@@ -79,6 +83,13 @@ func (detector *ForkDetector) saveBranch(firstHeight proof.Height) error {
 				return err
 			}
 			encoded, err := detector.store.ReadEncodedBatch(height)
+			for ; archive.IsObjectDamage(err) && retryCount > 0; retryCount-- {
+				detector.runtime.Logger.Warn("waiting for an archive object of the abandoned branch", "remaining_retries", retryCount, "error", err)
+				if err := notify.Sleep(ctx, time.Second); err != nil {
+					return err
+				}
+				encoded, err = detector.store.ReadEncodedBatch(height)
+			}
 			if errors.Is(err, durable.ErrCorrupt) { // Peers serve no abandoned batches, so a repair could wait forever.
 				damagedHeights = append(damagedHeights, height)
 			} else if err != nil {

@@ -3,6 +3,7 @@ package integrity
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/bugtest"
+	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
@@ -120,20 +122,69 @@ func TestRecoveryRepairsTheLastCommonBatch(t *testing.T) {
 	require.Equal(t, io.EOF, err)
 }
 
-func TestRecoveryWithALostSealedSegmentAtTheFork(t *testing.T) {
-	t.Parallel()
-	disk := vfs.NewMem()
+// newSealedDetector is newDamagedDetector for 300 batches, sealed into /archive, of which 20 survive.
+func newSealedDetector(t *testing.T, disk vfs.FS, damage func()) *ForkDetector {
 	sealed, err := archive.New(archive.Options{FS: disk, Directory: "/archive"})
 	require.NoError(t, err)
-	stopped := newDamagedDetector(t, ledger.Options{FS: disk, Archive: sealed, SegmentBytes: 1}, 20, 300, func(options ledger.Options) {
+	return newDamagedDetector(t, ledger.Options{FS: disk, Archive: sealed, SegmentBytes: 1}, 20, 300, func(options ledger.Options) {
 		store, err := ledger.Open(options)
 		require.NoError(t, err)
 		require.NoError(t, store.SealBefore(t.Context(), math.MaxInt64, store.Height()))
 		require.NoError(t, store.Close())
-		require.NoError(t, disk.Remove("/ledger/0000000021.segment.sealed"))
+		damage()
 	})
+}
+
+// logObserver receives each line of a log.
+type logObserver func(line []byte)
+
+func (observer logObserver) Write(line []byte) (int, error) {
+	observer(line)
+	return len(line), nil
+}
+
+// moveAbandonedObject moves the object that starts at height 100 to /lost.
+func moveAbandonedObject(t *testing.T, disk vfs.FS) (formerPath string) {
+	stub, err := durable.Format{Name: "vinterdb sealed file", Version: 1}.ReadFile(disk, "/ledger/0000000100.segment.sealed")
+	require.NoError(t, err)
+	formerPath = fmt.Sprintf("/archive/%x.zst", sha256.Sum256(stub))
+	require.NoError(t, disk.Rename(formerPath, "/lost"))
+	return formerPath
+}
+
+func TestRecoveryWaitsForAMissingObjectOfTheBranch(t *testing.T) {
+	t.Parallel()
+	disk, objectPath := vfs.NewMem(), ""
+	stopped := newSealedDetector(t, disk, func() { objectPath = moveAbandonedObject(t, disk) })
+	stopped.runtime.Logger = slog.New(slog.NewTextHandler(logObserver(func(line []byte) {
+		if bytes.Contains(line, []byte("waiting for an archive object")) {
+			require.NoError(t, disk.Rename("/lost", objectPath))
+		}
+	}), nil))
+	detector, err := loadForkDetector(t.Context(), stopped.runtime, stopped.store, func(proof.Height) error { return nil })
+	require.NoError(t, err)
+	heights, err := listBranchHeights(t, detector)
+	require.Equal(t, io.EOF, err)
+	require.Len(t, heights, 280)
+}
+
+func TestBranchOmitsAMissingObjectAfterTheLastRetry(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	detector := newSealedDetector(t, disk, func() { moveAbandonedObject(t, disk) })
+	require.NoError(t, detector.saveBranch(t.Context(), 21, 1))
+	heights, err := listBranchHeights(t, detector)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.NotContains(t, heights, proof.Height(100))
+	require.Subset(t, heights, []proof.Height{21, 99, 300})
+}
+
+func TestRecoveryWithALostSealedSegmentAtTheFork(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	stopped := newSealedDetector(t, disk, func() { require.NoError(t, disk.Remove("/ledger/0000000021.segment.sealed")) })
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	_, err = loadForkDetector(ctx, stopped.runtime, stopped.store, func(proof.Height) error { return nil })
+	_, err := loadForkDetector(ctx, stopped.runtime, stopped.store, func(proof.Height) error { return nil })
 	bugtest.ExpectFailure(t, "journal/bugs/damaged-log-tree-blocks-recovery.md", err)
 }

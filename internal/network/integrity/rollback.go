@@ -89,7 +89,8 @@ func (detector *ForkDetector) abandonBranch(ctx context.Context, recovery *proof
 		return err
 	}
 	detector.runtime.Logger.Warn("abandoning a branch", "first_height", commonHeight+1, "last_height", detector.store.Height())
-	if err := detector.saveBranch(max(commonHeight, detector.store.PrunedHeight()) + 1); err != nil {
+	const objectRetryCount = 60
+	if err := detector.saveBranch(ctx, max(commonHeight, detector.store.PrunedHeight())+1, objectRetryCount); err != nil {
 		return err
 	}
 	if err := detector.reportAbandonedNodeChanges(commonHeight); err != nil {
