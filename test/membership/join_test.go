@@ -61,6 +61,12 @@ func TestEmptyReplicaDoesNotJoinTheLongerBranchOfACompetingRecovery(t *testing.T
 			c.insertEvent(name, index+2) // The competing branch already has this ID.
 		}
 	}
+
+	// A node with neither a membership file nor a stored recovery follows its own party.
+	c.stopNodes(syscall.SIGTERM, "farm-replica2")
+	require.NoError(t, os.RemoveAll(c.loadConfig("farm-replica2").DataDirectory))
+	c.startNodes("farm-replica2")
+	c.insertEvent("farm-replica2", 4, firstReplica)
 }
 
 func TestInstallOnAnEmptyNodeRequiresASubmittedRecovery(t *testing.T) {

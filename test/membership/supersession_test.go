@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/tool/governance"
@@ -92,4 +95,23 @@ func TestEmptyNodeDoesNotCopyTheSupersededBranchOfItsMembershipFile(t *testing.T
 	c.startNodes(firstReplica)
 	c.requireSurvivingEvents(firstReplica)
 	require.NoDirExists(t, filepath.Join(config.DataDirectory, integrity.BranchDirectoryName))
+}
+
+func TestEmptyNodeThatStartsAloneDuringASplitAgreesWithItsParty(t *testing.T) {
+	t.Parallel()
+	c := createSplitConsortium(t)
+	c.stopNodes(syscall.SIGTERM, c.farmNodes...)
+	require.NoError(t, os.RemoveAll(c.loadConfig(firstReplica).DataDirectory))
+	c.startNodes(c.survivingNodes...)
+	c.startNodes(firstReplica)
+	c.startStaleNodes("farm-verifier")
+	c.waitForAlarm(firstReplica, alarmstore.KindConflictingRecovery)
+
+	var hasEvent, isStale bool
+	require.NoError(t, c.openDB(firstReplica).QueryRow("SELECT COUNT(*), LEDGER_IS_STALE() FROM events WHERE id = 1").Scan(&hasEvent, &isStale))
+	var violation error
+	if !hasEvent && !isStale {
+		violation = errors.New("a read without the stale label lacks event 1, which the party has acknowledged")
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/lone-empty-node-follows-competing-branch.md", violation)
 }

@@ -1,6 +1,7 @@
 package integrity
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -283,6 +285,22 @@ func readRecoveryFile(fileSystem vfs.FS, path string, trust *proof.Trust) (*veri
 func HasAcceptedRecovery(dataDirectory string, trust *proof.Trust, proposalHash proof.Hash) (bool, error) {
 	stored, err := readRecoveryFile(vfs.Default, filepath.Join(dataDirectory, recoveryFileName), trust)
 	return stored != nil && stored.membership.HasQuorumHash(proposalHash), err
+}
+
+// FetchRecovery stores the recovery that selects the branch of emptyStore, because a lost disk may have held one. Of competing
+// recoveries a node keeps the first, so it asks its own party first. The other parties can have one that supersedes it.
+func FetchRecovery(ctx context.Context, runtime *node.Runtime, emptyStore *ledger.Store) error {
+	detector, err := loadForkDetector(ctx, runtime, emptyStore, nil) // An empty ledger has no batches to discard.
+	if err != nil {
+		return err
+	}
+	comparer := newDialingComparer(detector)
+	comparer.ignoresEvidence = true
+	comparer.compareWithPeers(ctx, func(peer proof.Node) bool { return peer.Party == runtime.Self.Party })
+	if max(detector.getAcceptedEpoch(), runtime.Endpoint.Membership().Epoch) > emptyStore.Membership().Latest().Epoch {
+		comparer.CompareWithPartyNodes(ctx)
+	}
+	return nil
 }
 
 // LoadFollowedMembership returns the membership that selects the branch of an empty ledger: that of the stored

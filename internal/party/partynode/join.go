@@ -53,8 +53,14 @@ func (partyNode *Node) fetchDatedStatement(ctx context.Context, epoch proof.Epoc
 func (partyNode *Node) openLedger(ctx context.Context) (*ledger.Store, error) {
 	options := partyNode.getLedgerOptions()
 	store, err := ledger.Open(options)
-	if err != nil || store.Height() > 0 || !partyNode.prunesHistory() {
+	if err != nil || store.Height() > 0 {
 		return store, err
+	}
+	if err := integrity.FetchRecovery(ctx, partyNode.runtime, store); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	if !partyNode.prunesHistory() {
+		return store, nil
 	}
 	point, err := partyNode.fetchJoinPoint(ctx)
 	if err != nil || point.Statement.LastHeight < transferLedgerGap {
