@@ -48,6 +48,8 @@ type link struct {
 	selectionChanges notify.Signal
 	// isFallback is set if the peer's heartbeats do not count; see fallback.go.
 	isFallback bool
+	// duplicateBytes counts toward maxDuplicateBytes. Only the goroutine of receiveFrames uses it.
+	duplicateBytes int
 
 	mutex sync.Mutex
 	state linkState
@@ -150,6 +152,7 @@ func keepBuffer(buffer *[]byte, used []byte) {
 func (link *link) receiveFrames(ctx context.Context, conn *transport.Conn) error {
 	var buffers frameBuffers
 	var pending pendingBatches
+	link.duplicateBytes = 0
 	pollSentAt, err := link.sendPoll(conn)
 	for err == nil {
 		var kind byte
@@ -186,6 +189,14 @@ func (link *link) receiveBatch(pending *pendingBatches, buffers *frameBuffers, k
 	batch, err := link.subscriber.decodeReceivedBatch(encoded)
 	if err != nil {
 		return err
+	}
+	if batch.Header.Height > link.subscriber.config.Store.Height() {
+		link.duplicateBytes = 0
+	} else if link.isFallback || !link.getState().isSubscribed() {
+		// Only closing the connection discards its backlog, which competes with the source that is ahead.
+		if link.duplicateBytes += len(payload); link.duplicateBytes > maxDuplicateBytes {
+			return fmt.Errorf("an unselected source sent %d consecutive bytes of batches that the ledger has", link.duplicateBytes)
+		}
 	}
 	return pending.addBatch(batch)
 }

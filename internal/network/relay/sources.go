@@ -18,6 +18,8 @@ const (
 	maxHeartbeatAge  = time.Second
 	// maxLateHeartbeatCount ends the connection to a log node.
 	maxLateHeartbeatCount = 3
+	// maxDuplicateBytes of consecutive batches that the ledger has end the connection to a deselected or fallback source.
+	maxDuplicateBytes = 64 << 10
 	// After heartbeatDueTimeout, the node already connects to the other sources and prefers one with a recent heartbeat.
 	heartbeatDueTimeout = 450 * time.Millisecond
 	// stableDuration is how long a sibling must be healthy to replace a source that works.
