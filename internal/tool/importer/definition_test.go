@@ -138,3 +138,16 @@ func TestStaleNodeThatLacksTheDatabaseIsRetried(t *testing.T) {
 	_, err = f.importFile("n\n1\n", Options{Table: "missing.t", retryTimeout: time.Millisecond})
 	require.Regexp(t, `after \d+ attempts: .* is stale`, err)
 }
+
+func TestStaleNodeThatLacksTheGrantIsRetried(t *testing.T) {
+	f := newFixture(t, "n INT")
+	f.execute("CREATE USER clerk IDENTIFIED BY 'long-enough-password'")
+	config, err := mysql.ParseDSN(f.node.FormatDSN("clerk", "long-enough-password"))
+	require.NoError(t, err)
+	options := Options{Table: config.DBName + ".t", retryTimeout: time.Millisecond}
+	config.DBName = ""
+	f.proxyDSN = config.FormatDSN()
+	f.node.IsStale.Store(true)
+	_, err = f.importFile("n\n1\n", options)
+	require.Regexp(t, `after \d+ attempts: .* is stale`, err)
+}

@@ -137,7 +137,7 @@ func openClient(ctx context.Context, dsn string, options Options) (*client.Clien
 		return client.Open(ctx, client.Config{DSNs: []string{config.FormatDSN()}, RetryTimeout: options.retryTimeout})
 	}
 	db, err := connectClient()
-	if lacksDatabase && sqlclient.GetErrorNumber(err) == unknownDatabaseNumber {
+	if number := sqlclient.GetErrorNumber(err); lacksDatabase && (number == unknownDatabaseNumber || number == databaseDeniedNumber) {
 		config.DBName = "information_schema" // The node may be stale. readTarget waits until it is current.
 		return connectClient()
 	}

@@ -20,7 +20,14 @@ import (
 const maxOpenChunks = 4
 
 // The numbers of server errors.
-const unknownDatabaseNumber, accessDeniedNumber, unknownTableNumber, transactionLimitNumber, statementLimitNumber = 1049, 1142, 1146, 1197, 3170
+const (
+	databaseDeniedNumber   = 1044
+	unknownDatabaseNumber  = 1049
+	accessDeniedNumber     = 1142
+	unknownTableNumber     = 1146
+	transactionLimitNumber = 1197
+	statementLimitNumber   = 3170
+)
 
 // errRollBack ends a transaction that only tests rows, or whose first row another run has committed.
 var errRollBack = errors.New("roll back")
