@@ -196,6 +196,12 @@ func (session *Session) beginMetadataRead() (err error) {
 	return err
 }
 
+// InitDatabase implements wire.Session. COM_INIT_DB has the warnings of USE.
+func (session *Session) InitDatabase(name string) error {
+	session.startStatement("USE")
+	return session.finishStatement(session.UseDatabase(name))
+}
+
 // UseDatabase selects the default database.
 func (session *Session) UseDatabase(name string) error {
 	if err := session.beginMetadataRead(); err != nil {

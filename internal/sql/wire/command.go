@@ -33,8 +33,8 @@ const (
 // Session executes the commands of one authenticated connection, one at a time.
 // An error that a method returns is sent to the client.
 type Session interface {
-	// UseDatabase selects the default database.
-	UseDatabase(name string) error
+	// InitDatabase selects the default database.
+	InitDatabase(name string) error
 	// Query executes text and writes one OK packet or result set per statement
 	// to the connection. All but the last have StatusMoreResults set.
 	Query(text string) error
@@ -163,7 +163,7 @@ func (conn *Conn) runCommand(session Session) error {
 	case commandResetStatement:
 		return conn.acknowledge(conn.resetStatement(&reader))
 	case commandInitDatabase:
-		return conn.acknowledge(session.UseDatabase(string(reader.remaining)))
+		return conn.acknowledge(session.InitDatabase(string(reader.remaining)))
 	case commandResetConnection:
 		conn.clearStatements()
 		return conn.acknowledge(session.Reset())

@@ -31,7 +31,7 @@ type echoSession struct {
 	parameterCount int
 }
 
-func (echoSession) UseDatabase(string) error { return nil }
+func (echoSession) InitDatabase(string) error { return nil }
 func (echoSession) Reset() error             { return nil }
 func (echoSession) Close()                   {}
 func (echoSession) Columns() []Column        { return nil }
