@@ -1,10 +1,10 @@
-# During a split, a node with a replaced disk contradicted its own party
+# During a split, a node with a replaced disk can contradict its own party
 
-- **Status:** fixed
+- **Status:** open
 - **Severity:** wrong answer
 - **Found by:** an independent model-run test of the operator's tools.
-- **Symptom:** While two recoveries competed, an empty replica node without a membership file joined the other parties' branch. It missed its sibling's commits without the stale label, and committed their idempotency keys again.
-- **Cause:** It took the highest join point before it had received its party's recovery.
-- **Fix:** A node with an empty ledger first stores the recovery of its own party's nodes. [One case remains](lone-empty-node-follows-competing-branch.md).
-- **Cost:** A start with an empty ledger waits up to 2 s for nodes of the party that do not answer.
-- **Test:** `TestEmptyReplicaDoesNotJoinTheLongerBranchOfACompetingRecovery` in `test/membership/join_test.go`.
+- **Symptom:** While two recoveries compete, an empty node without a current membership file follows the other parties' branch if only that has a join point, or if no node of its party answers. It raises `conflicting_recovery`, but misses its siblings' commits without the stale label, commits their idempotency keys again and grants their named locks.
+- **Cause:** It takes a join point or a recovery before it has received its party's recovery.
+- **Fix:** None. An attempt first stored the recovery of the party's own nodes, and was undone: an empty ledger cannot show that a recovery was withdrawn, so one misled verifier then led the node away from its sibling and the quorum. A next attempt should check that recovery against the key changes of the party's checkpoints. Waiting for a node of the party would keep one that has lost all its disks from starting. Becoming stale while a sibling disagrees would let one misled node stop its whole party.
+- **Cost:** None.
+- **Test:** `TestEmptyNodeThatStartsAloneDuringASplitAgreesWithItsParty` in `test/membership/supersession_test.go` is expected to fail.

@@ -113,5 +113,5 @@ func TestEmptyNodeThatStartsAloneDuringASplitAgreesWithItsParty(t *testing.T) {
 	if !hasEvent && !isStale {
 		violation = errors.New("a read without the stale label lacks event 1, which the party has acknowledged")
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/lone-empty-node-follows-competing-branch.md", violation)
+	bugtest.ExpectFailure(t, "journal/bugs/empty-node-contradicts-its-party.md", violation)
 }

@@ -32,8 +32,6 @@ type Comparer struct {
 	// A party node has a detector, and a log node a logServer.
 	detector  *ForkDetector
 	logServer *relay.Server
-	// ignoresEvidence is set before a join, when the node would take retired log keys as current.
-	ignoresEvidence bool
 
 	onCheckpointAhead atomic.Pointer[func(*proof.CheckpointProof)]
 	requestChanges    notify.Signal
@@ -58,18 +56,13 @@ func ServeLogComparisons(runtime *node.Runtime, store *ledger.Store, server *rel
 
 // NewComparer returns the Comparer of a party node. It answers at once, and dials during Run.
 func NewComparer(detector *ForkDetector) *Comparer {
-	comparer := newDialingComparer(detector)
-	comparer.runtime.Endpoint.HandleOpen(comparisonService, comparer.serveComparison)
-	comparer.runtime.Endpoint.SetKeyMismatchHandler(func(peer proof.Node) { comparer.requestComparison(peer, maxComparisonAttempts) })
-	return comparer
-}
-
-// newDialingComparer returns a Comparer that answers no peer.
-func newDialingComparer(detector *ForkDetector) *Comparer {
-	return &Comparer{
+	comparer := &Comparer{
 		runtime: detector.runtime, store: detector.store, trust: detector.trust, detector: detector,
 		requests: map[proof.Node]*comparisonRequest{}, noticeResults: map[proof.Hash]bool{},
 	}
+	comparer.runtime.Endpoint.HandleOpen(comparisonService, comparer.serveComparison)
+	comparer.runtime.Endpoint.SetKeyMismatchHandler(func(peer proof.Node) { comparer.requestComparison(peer, maxComparisonAttempts) })
+	return comparer
 }
 
 // SetCheckpointAheadHandler sets the receiver of authentic checkpoints of the current epoch that are above the ledger's.
@@ -166,15 +159,11 @@ func (comparer *Comparer) runAttempts(ctx context.Context, peer proof.Node) {
 
 // CompareWithPartyNodes compares once with every other party node that answers within roundTimeout.
 func (comparer *Comparer) CompareWithPartyNodes(ctx context.Context) {
-	comparer.compareWithPeers(ctx, func(peer proof.Node) bool { return peer.Role != proof.RoleLog })
-}
-
-func (comparer *Comparer) compareWithPeers(ctx context.Context, isSelected func(proof.Node) bool) {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	var comparisons sync.WaitGroup
 	for _, peer := range listPeers(comparer.runtime) {
-		if isSelected(peer) {
+		if peer.Role != proof.RoleLog {
 			comparisons.Go(func() { _ = comparer.compareWithPeer(ctx, peer) }) // Notices also spread through reports.
 		}
 	}

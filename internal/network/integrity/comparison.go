@@ -263,9 +263,6 @@ func (session *comparison) acceptNotices(reader *canon.Reader) error {
 		if len(notice) == 0 {
 			return fmt.Errorf("%w: a notice is empty or truncated", canon.ErrMalformed)
 		}
-		if session.ignoresEvidence && notice[0] == noticeEvidence {
-			continue
-		}
 		if !session.detector.allowNotice(noticeSource{session.peer.Party, true}, notice) {
 			return fmt.Errorf("the notices of party=%d exceed %d bytes per second", session.peer.Party, noticeBytesPerSecond)
 		}

@@ -1,7 +1,6 @@
 package integrity
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,8 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
-	"github.com/vinterhall/vinterdb/internal/network/node"
-	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -285,37 +282,4 @@ func readRecoveryFile(fileSystem vfs.FS, path string, trust *proof.Trust) (*veri
 func HasAcceptedRecovery(dataDirectory string, trust *proof.Trust, proposalHash proof.Hash) (bool, error) {
 	stored, err := readRecoveryFile(vfs.Default, filepath.Join(dataDirectory, recoveryFileName), trust)
 	return stored != nil && stored.membership.HasQuorumHash(proposalHash), err
-}
-
-// FetchRecovery stores the recovery that selects the branch of emptyStore, because a lost disk may have held one. Of competing
-// recoveries a node keeps the first, so it asks its own party first. The other parties can have one that supersedes it.
-func FetchRecovery(ctx context.Context, runtime *node.Runtime, emptyStore *ledger.Store) error {
-	detector, err := loadForkDetector(ctx, runtime, emptyStore, nil) // An empty ledger has no batches to discard.
-	if err != nil {
-		return err
-	}
-	comparer := newDialingComparer(detector)
-	comparer.ignoresEvidence = true
-	comparer.compareWithPeers(ctx, func(peer proof.Node) bool { return peer.Party == runtime.Self.Party })
-	if max(detector.getAcceptedEpoch(), runtime.Endpoint.Membership().Epoch) > emptyStore.Membership().Latest().Epoch {
-		comparer.CompareWithPartyNodes(ctx)
-	}
-	return nil
-}
-
-// LoadFollowedMembership returns the membership that selects the branch of an empty ledger: that of the stored
-// recovery, if the node's membership file lacks it, and otherwise the file's.
-func LoadFollowedMembership(runtime *node.Runtime) (*proof.Membership, error) {
-	trust, err := proof.NewTrust(runtime.Genesis)
-	if err != nil {
-		return nil, err
-	}
-	stored, err := readRecoveryFile(runtime.FS, runtime.GetDataPath(recoveryFileName), trust)
-	if err != nil {
-		return nil, err
-	}
-	if stored != nil && !stored.isAppliedIn(runtime.InitialMembership) {
-		return stored.membership, nil
-	}
-	return runtime.InitialMembership, nil
 }

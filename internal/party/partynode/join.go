@@ -28,11 +28,7 @@ const (
 
 // fetchJoinPoint fails if the node could not read the history that a join omits.
 func (partyNode *Node) fetchJoinPoint(ctx context.Context) (*ledger.JoinPoint, error) {
-	followed, err := integrity.LoadFollowedMembership(partyNode.runtime)
-	if err != nil {
-		return nil, err
-	}
-	point, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime, followed)
+	point, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime)
 	if err == nil && point.Statement.LastHeight >= transferLedgerGap && partyNode.history.IsUnsupported(ctx) {
 		return nil, errors.New("the release of the party's verifier does not serve pruned history")
 	}
@@ -53,14 +49,8 @@ func (partyNode *Node) fetchDatedStatement(ctx context.Context, epoch proof.Epoc
 func (partyNode *Node) openLedger(ctx context.Context) (*ledger.Store, error) {
 	options := partyNode.getLedgerOptions()
 	store, err := ledger.Open(options)
-	if err != nil || store.Height() > 0 {
+	if err != nil || store.Height() > 0 || !partyNode.prunesHistory() {
 		return store, err
-	}
-	if err := integrity.FetchRecovery(ctx, partyNode.runtime, store); err != nil {
-		return nil, errors.Join(err, store.Close())
-	}
-	if !partyNode.prunesHistory() {
-		return store, nil
 	}
 	point, err := partyNode.fetchJoinPoint(ctx)
 	if err != nil || point.Statement.LastHeight < transferLedgerGap {

@@ -3,6 +3,7 @@
 package partynode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -104,6 +105,9 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 		CheckBranch: partyNode.ForkDetector.CheckBranch,
 	})
 	partyNode.Comparer = integrity.NewComparer(partyNode.ForkDetector)
+	if err := partyNode.fetchMissedRecovery(ctx); err != nil {
+		return nil, cmp.Or(partyNode.Close(ctx), err)
+	}
 	runtime.SetTokenAuthenticator(partyNode.tokenGate.authenticateToken)
 	runtime.ServeMembership(store)
 	statesync.Serve(runtime.Endpoint, partyNode.State)
@@ -116,6 +120,16 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 		return max(0, float64(partyNode.Subscriber.ReceivedHeight())-float64(partyNode.State.Height()))
 	})
 	return partyNode, nil
+}
+
+// fetchMissedRecovery asks the peers before an empty ledger follows a recovery, because a lost disk may have held
+// one that supersedes it. It returns node.ErrRestart if the node has accepted a recovery.
+func (partyNode *Node) fetchMissedRecovery(ctx context.Context) error {
+	if store := partyNode.Ledger; store.Height() > 0 || partyNode.runtime.Endpoint.Membership().Epoch == store.Membership().Latest().Epoch {
+		return nil
+	}
+	partyNode.Comparer.CompareWithPartyNodes(ctx)
+	return partyNode.ForkDetector.CheckRestart()
 }
 
 func (partyNode *Node) isOverloaded() bool {

@@ -51,23 +51,21 @@ func fetchNewestStatement(
 	})
 }
 
-// FetchJoinPoint asks every verifier once, and returns the newest verified join point on the branch of followed.
-// Its epoch is at least that of followed and that of the node.
-func FetchJoinPoint(ctx context.Context, runtime *node.Runtime, followed *proof.Membership) (*ledger.JoinPoint, error) {
-	return fetchJoinPoint(ctx, runtime, runtime.Endpoint.Call, max(followed.Epoch, runtime.Endpoint.Membership().Epoch), followed)
+// FetchJoinPoint asks every verifier once, and returns the newest verified join point of the node's epoch or a later one.
+func FetchJoinPoint(ctx context.Context, runtime *node.Runtime) (*ledger.JoinPoint, error) {
+	return fetchJoinPoint(ctx, runtime, runtime.Endpoint.Call, runtime.Endpoint.Membership().Epoch)
 }
 
 // FetchJoinPointOfLaterEpoch returns the newest verified join point after epoch, in which an abandoned branch can be the longest.
 // Any key may answer, because the verifiers can have other keys in a later epoch.
 func FetchJoinPointOfLaterEpoch(ctx context.Context, runtime *node.Runtime, epoch proof.Epoch) (*ledger.JoinPoint, error) {
-	return fetchJoinPoint(ctx, runtime, runtime.Endpoint.CallAnyKey, epoch+1, nil)
+	return fetchJoinPoint(ctx, runtime, runtime.Endpoint.CallAnyKey, epoch+1)
 }
 
 // peerCaller is transport.Endpoint.Call or CallAnyKey.
 type peerCaller func(context.Context, proof.Node, string, transport.Handler) error
 
-// fetchJoinPoint accepts any branch if followed is nil.
-func fetchJoinPoint(ctx context.Context, runtime *node.Runtime, call peerCaller, minEpoch proof.Epoch, followed *proof.Membership) (*ledger.JoinPoint, error) {
+func fetchJoinPoint(ctx context.Context, runtime *node.Runtime, call peerCaller, minEpoch proof.Epoch) (*ledger.JoinPoint, error) {
 	return fetchNewest(ctx, runtime, call, JoinPointService, func(_ context.Context, payload []byte) (*ledger.JoinPoint, proof.Height, error) {
 		point, err := ledger.VerifyJoinPoint(runtime.Genesis, payload)
 		if err != nil {
@@ -75,9 +73,6 @@ func fetchJoinPoint(ctx context.Context, runtime *node.Runtime, call peerCaller,
 		}
 		if point.Statement.Epoch < minEpoch {
 			return nil, 0, fmt.Errorf("the join point has epoch=%d, expected at least %d", point.Statement.Epoch, minEpoch)
-		}
-		if followed != nil && point.ConflictsWithMembership(followed) {
-			return nil, 0, fmt.Errorf("the join point is on a branch without the proposal %s", followed.GetQuorumHash())
 		}
 		return point, point.Statement.LastHeight, nil
 	})

@@ -91,12 +91,6 @@ func (point *JoinPoint) ProveStatement() (proof.StatementProof, proof.HeaderProo
 	return point.history.ProveMembership(point.Statement), point.lastHeader
 }
 
-// ConflictsWithMembership reports whether the join point and membership each have a quorum change that the other lacks.
-func (point *JoinPoint) ConflictsWithMembership(membership *proof.Membership) bool {
-	latest := point.history.Latest()
-	return !latest.HasQuorumHash(membership.GetQuorumHash()) && !membership.HasQuorumHash(latest.GetQuorumHash())
-}
-
 // CreateLedger atomically replaces the closed ledger in options.Directory with one whose batches are all pruned.
 func (point *JoinPoint) CreateLedger(options Options) error {
 	fileSystem, staging := options.FS, options.Directory+".new"
