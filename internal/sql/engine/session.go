@@ -196,10 +196,15 @@ func (session *Session) beginMetadataRead() (err error) {
 	return err
 }
 
-// InitDatabase implements wire.Session. COM_INIT_DB has the warnings of USE.
+// InitDatabase implements wire.Session. As in MySQL, COM_INIT_DB replaces the warnings only if it fails.
 func (session *Session) InitDatabase(name string) error {
+	session.forbidRetry()
 	session.startStatement("USE")
-	return session.finishStatement(session.UseDatabase(name))
+	err := session.finishStatement(session.UseDatabase(name))
+	if err == nil {
+		session.warnings = session.previousWarnings
+	}
+	return err
 }
 
 // UseDatabase selects the default database.
