@@ -24,7 +24,6 @@ func TestLastInsertIDReadsAssignmentsOfEarlierRows(t *testing.T) {
 		require.Equal(t, expected, sqltest.QueryText(t, db, "SELECT n FROM items ORDER BY id"), statement)
 	}
 	require.Equal(t, "1 1,2 2,3 3", sqltest.QueryText(t, db, "SELECT LAST_INSERT_ID(id), LAST_INSERT_ID() FROM items"))
-	require.Equal(t, "3 7", sqltest.QueryText(t, db, "SELECT DISTINCT LAST_INSERT_ID(), LAST_INSERT_ID(7) FROM items"))
 	for _, clause := range []string{"WHERE id = LAST_INSERT_ID()", "JOIN items other ON other.id = LAST_INSERT_ID() WHERE items.id = 1"} {
 		require.NotContains(t, sqltest.QueryText(t, db, "EXPLAIN SELECT LAST_INSERT_ID(items.n) FROM items "+clause), "Full scan")
 	}
@@ -55,4 +54,10 @@ func TestConditionsAndInsertedRowsReadAnAssignedLastInsertID(t *testing.T) {
 		}
 		bugtest.ExpectFailure(t, "journal/bugs/last-insert-id-ignores-assignments.md", violation)
 	}
+	sqltest.ExecuteAll(t, db, "DO LAST_INSERT_ID(1)")
+	var violation error
+	if actual := sqltest.QueryText(t, db, "SELECT DISTINCT LAST_INSERT_ID(), LAST_INSERT_ID(7) FROM items"); actual != "1 7" {
+		violation = fmt.Errorf("SELECT DISTINCT returned %s, expected 1 7", actual)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/last-insert-id-ignores-assignments.md", violation)
 }

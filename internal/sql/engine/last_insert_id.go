@@ -12,8 +12,7 @@ import (
 type insertIDCalls struct {
 	// hasAssignment says that a call has an argument, so that the value can change from row to row.
 	hasAssignment bool
-	// isOutsideCondition has the calls outside WHERE, HAVING, joins and SELECT DISTINCT. The others stay row-independent,
-	// for index lookups, and because MySQL returns one row for a DISTINCT list of constants.
+	// isOutsideCondition has the calls outside WHERE, HAVING and joins. The others stay row-independent, for index lookups.
 	isOutsideCondition map[*ast.FuncExpr]bool
 }
 
@@ -36,10 +35,6 @@ func findInsertIDCalls(tree ast.Statement, skipsConditions bool) map[*ast.FuncEx
 		switch node := node.(type) {
 		case *ast.Where, *ast.JoinTableExpr:
 			if skipsConditions {
-				return parse.ErrSkipChildren
-			}
-		case *ast.Select:
-			if skipsConditions && node != nil && node.QueryOpts.Distinct {
 				return parse.ErrSkipChildren
 			}
 		case *ast.FuncExpr:
