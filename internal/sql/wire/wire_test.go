@@ -32,9 +32,9 @@ type echoSession struct {
 }
 
 func (echoSession) InitDatabase(string) error { return nil }
-func (echoSession) Reset() error             { return nil }
-func (echoSession) Close()                   {}
-func (echoSession) Columns() []Column        { return nil }
+func (echoSession) Reset() error              { return nil }
+func (echoSession) Close()                    {}
+func (echoSession) Columns() []Column         { return nil }
 
 func (session echoSession) ParameterCount() int { return session.parameterCount }
 
