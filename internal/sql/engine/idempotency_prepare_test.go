@@ -142,3 +142,10 @@ func TestRefusedPrepareDoesNotFenceItsOwnSession(t *testing.T) {
 		limited.requireResult("affected 1", fallback)
 	}
 }
+
+func TestSyntaxErrorInAWriteSentAsTextClearsTheKeyWithoutARollback(t *testing.T) {
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	require.Equal(t, "error 1064", client.runRequest("payment", "UPDATE orders SET"))
+	client.requireResult("1", "SELECT @@idempotency_key = ''")
+	client.requireResult("affected 1", "INSERT INTO payments VALUES (1)")
+}
