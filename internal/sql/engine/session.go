@@ -196,7 +196,7 @@ func (session *Session) beginMetadataRead() (err error) {
 	return err
 }
 
-// InitDatabase implements wire.Session. As in MySQL, COM_INIT_DB replaces the warnings only if it fails.
+// InitDatabase implements wire.Session. As in MySQL, a successful COM_INIT_DB keeps the previous statement's warnings.
 func (session *Session) InitDatabase(name string) error {
 	session.forbidRetry()
 	session.startStatement("USE")
