@@ -19,7 +19,11 @@ import (
 
 // newTestForkDetector returns the detector of a ledger whose batchCount batches each hold body.
 func newTestForkDetector(t testing.TB, body string, batchCount int) *ForkDetector {
-	store, logger := ledgertest.OpenStore(t, prooftest.NewGenesis(3, 1, 1)), slog.New(slog.DiscardHandler)
+	return newDetectorFromGenesis(t, prooftest.NewGenesis(3, 1, 1), body, batchCount)
+}
+
+func newDetectorFromGenesis(t testing.TB, genesis *proof.Genesis, body string, batchCount int) *ForkDetector {
+	store, logger := ledgertest.OpenStore(t, genesis), slog.New(slog.DiscardHandler)
 	for range batchCount {
 		ledgertest.CommitBatch(t, store, nil, []byte(body))
 	}

@@ -36,7 +36,7 @@ func TestOnlyARecoveryEndsAProvenFork(t *testing.T) {
 
 func TestSettledForkRaisesNoAlarmAtOtherNodes(t *testing.T) {
 	forked, empty := newForkedDetector(t), newTestForkDetector(t, "one", 0)
-	require.NoError(t, submitRecovery(t, forked, approveRecovery(t, forked, 100)))
+	require.NoError(t, submitRecovery(t, forked, authorizeRecovery(approveRecovery(t, forked, 100), time.Hour, nil, "party1", "party2")))
 	sendNotices(restartDetector(t, forked), empty)
 	require.True(t, empty.isRestartRequired)
 	sendNotices(forked, restartDetector(t, empty))

@@ -115,11 +115,22 @@ func (detector *ForkDetector) checkAuthority(recovery *verifiedRecovery, members
 			detector.store.LastHeader().Timestamp <= recovery.Authorization.ExpiresAt {
 			return nil
 		}
-	} else if isCountersigned || recovery.change.Action.RecoverFork.SurvivingHeight >= detector.store.Height() {
+	} else if isCountersigned || detector.abandonsNoBatch(recovery) {
 		return nil
 	}
 	return fmt.Errorf("%w: its authorization is missing or has expired, and it would abandon batches or proposals. To abandon them, "+
 		"approve the result of `vinterdb proposal renew`", errRecoveryConflict)
+}
+
+// abandonsNoBatch reports whether the ledger ends at the surviving height. A shorter one, such as that of a replaced disk, does not
+// show where the others end. It counts only if the membership file has the recovery, or if that precedes
+// format version 3, because earlier releases pass on neither an authorization nor a statement.
+func (detector *ForkDetector) abandonsNoBatch(recovery *verifiedRecovery) bool {
+	height, survivingHeight := detector.store.Height(), recovery.change.Action.RecoverFork.SurvivingHeight
+	if height >= survivingHeight {
+		return height == survivingHeight
+	}
+	return recovery.isAppliedIn(detector.runtime.Endpoint.Membership()) || recovery.membership.Rules().Version() < 3
 }
 
 func (detector *ForkDetector) isUnexpired(authorization *Authorization) bool {

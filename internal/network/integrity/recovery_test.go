@@ -240,7 +240,7 @@ func TestRemovedPartyKeepsItsLedgerAfterARecovery(t *testing.T) {
 		commitAction(t, detector, proof.ConfigAction{RemoveParty: new(proof.PartyID(1))})
 	}
 	commitChangeAt(t, member, nil, 0)
-	recovery := approveRecovery(t, member, 100)
+	recovery := authorizeRecovery(approveRecovery(t, member, 100), time.Hour, nil, "party2", "party3")
 	require.NoError(t, submitRecovery(t, removed, recovery))
 	removed = restartDetector(t, removed)
 	require.EqualValues(t, 4, removed.store.Height())

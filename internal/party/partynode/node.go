@@ -123,9 +123,11 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 }
 
 // fetchMissedRecovery asks the peers before an empty ledger follows a recovery, because a lost disk may have held
-// one that supersedes it. It returns node.ErrRestart if the node has accepted a recovery.
+// one that supersedes it. It returns node.ErrRestart if the node has accepted a recovery. Before format
+// version 3 it asks nobody, because an empty ledger would accept an expired recovery.
 func (partyNode *Node) fetchMissedRecovery(ctx context.Context) error {
-	if store := partyNode.Ledger; store.Height() > 0 || partyNode.runtime.Endpoint.Membership().Epoch == store.Membership().Latest().Epoch {
+	store, membership := partyNode.Ledger, partyNode.runtime.Endpoint.Membership()
+	if store.Height() > 0 || membership.Epoch == store.Membership().Latest().Epoch || membership.Rules().Version() < 3 {
 		return nil
 	}
 	partyNode.Comparer.CompareWithPartyNodes(ctx)

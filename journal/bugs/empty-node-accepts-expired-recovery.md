@@ -1,0 +1,10 @@
+# An empty node accepted an expired recovery, and completed a quorum for it
+
+- **Status:** partly fixed
+- **Severity:** lost data
+- **Found by:** an independent model-run check of the fixes to recoveries.
+- **Symptom:** One of three verifiers followed an approved recovery that had expired unused. Another party's verifier accepted it after a disk replacement, both countersigned it, and the whole network rolled back. An empty replica node acknowledged writes on that branch.
+- **Cause:** The expiry did not apply to a node without batches above the surviving height, although a shorter ledger does not show where the others end.
+- **Fix:** Such a node needs an unexpired authorization, a quorum statement, or the recovery in its membership file. A ledger that ends exactly at the surviving height still suffices. Still open is a recovery from before format version 3. Earlier releases pass on neither an authorization nor a statement, so a new node cannot tell their valid recovery from an expired one. The activation voids such proposals for every node whose ledger or membership file has it.
+- **Cost:** If a recovery expires before its submission, a lagging node needs `proposal renew` or a quorum statement.
+- **Test:** `TestNodeBelowTheSurvivingHeightRefusesAnExpiredRecovery` in `internal/network/integrity/expiry_test.go`, where `TestEmptyNodeRefusesAnExpiredRecoveryOfFormatVersion2` is expected to fail.
