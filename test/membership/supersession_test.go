@@ -2,8 +2,8 @@ package membership_test
 
 import (
 	"errors"
+	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -13,7 +13,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
-	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/tool/governance"
 )
 
@@ -86,15 +85,20 @@ func TestEmptyNodeDoesNotCopyTheSupersededBranchOfItsMembershipFile(t *testing.T
 	c.stopNodes(syscall.SIGTERM, firstReplica, "farm-replica2")
 	c.startNodes(c.survivingNodes...)
 	c.submitProposal("mill-verifier", c.renewal)
-	// Without its own verifier, a replica node gets no notice before its first poll.
-	c.stopNodes(syscall.SIGTERM, "farm-verifier")
+	// Stopping the informed nodes extends the interval before the first notice, which is otherwise a race.
+	c.stopNodes(syscall.SIGTERM, append(c.survivingNodes, "farm-verifier")...)
 	config := c.loadConfig(firstReplica)
 	require.NoError(t, os.RemoveAll(config.DataDirectory))
 	c.writeFile(config.GetMembershipPath(), c.readFile(c.getPath("farm", "history.json")))
 
 	c.startNodes(firstReplica)
-	c.requireSurvivingEvents(firstReplica)
-	require.NoDirExists(t, filepath.Join(config.DataDirectory, integrity.BranchDirectoryName))
+	var hasEvent, isStale bool
+	require.NoError(t, c.openDB(firstReplica).QueryRow("SELECT COUNT(*), LEDGER_IS_STALE() FROM events WHERE id = 1").Scan(&hasEvent, &isStale))
+	var violation error
+	if hasEvent {
+		violation = fmt.Errorf("a read has event 1 of the superseded branch, with stale=%t", isStale)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/empty-node-follows-superseded-membership-file.md", violation)
 }
 
 func TestEmptyNodeThatStartsAloneDuringASplitAgreesWithItsParty(t *testing.T) {

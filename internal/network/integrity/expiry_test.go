@@ -40,3 +40,15 @@ func TestEmptyNodeRefusesAnExpiredRecoveryOfFormatVersion2(t *testing.T) {
 	}
 	bugtest.ExpectFailure(t, "journal/bugs/empty-node-accepts-expired-recovery.md", violation)
 }
+
+func TestEmptyNodeRefusesTheBatchesOfAnExpiredRecovery(t *testing.T) {
+	misled, empty := newTestForkDetector(t, "one", 3), newTestForkDetector(t, "one", 0)
+	expired := authorizeRecovery(approveRecovery(t, misled, 100), -time.Second, nil, "party1", "party2")
+	misled = followRecovery(t, misled, expired)
+	require.ErrorIs(t, submitRecovery(t, empty, expired), errRecoveryConflict)
+	var violation error
+	if empty.CheckBranch(misled.store.Membership()) == nil {
+		violation = errors.New("a node may copy the branch of a recovery that it has refused")
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/empty-node-accepts-expired-recovery.md", violation)
+}

@@ -3,7 +3,6 @@
 package partynode
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -105,9 +104,6 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 		CheckBranch: partyNode.ForkDetector.CheckBranch,
 	})
 	partyNode.Comparer = integrity.NewComparer(partyNode.ForkDetector)
-	if err := partyNode.fetchMissedRecovery(ctx); err != nil {
-		return nil, cmp.Or(partyNode.Close(ctx), err)
-	}
 	runtime.SetTokenAuthenticator(partyNode.tokenGate.authenticateToken)
 	runtime.ServeMembership(store)
 	statesync.Serve(runtime.Endpoint, partyNode.State)
@@ -120,18 +116,6 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 		return max(0, float64(partyNode.Subscriber.ReceivedHeight())-float64(partyNode.State.Height()))
 	})
 	return partyNode, nil
-}
-
-// fetchMissedRecovery asks the peers before an empty ledger follows a recovery, because a lost disk may have held
-// one that supersedes it. It returns node.ErrRestart if the node has accepted a recovery. Before format
-// version 3 it asks nobody, because an empty ledger would accept an expired recovery.
-func (partyNode *Node) fetchMissedRecovery(ctx context.Context) error {
-	store, membership := partyNode.Ledger, partyNode.runtime.Endpoint.Membership()
-	if store.Height() > 0 || membership.Epoch == store.Membership().Latest().Epoch || membership.Rules().Version() < 3 {
-		return nil
-	}
-	partyNode.Comparer.CompareWithPartyNodes(ctx)
-	return partyNode.ForkDetector.CheckRestart()
 }
 
 func (partyNode *Node) isOverloaded() bool {
