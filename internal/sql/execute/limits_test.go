@@ -95,7 +95,7 @@ func TestOperatorsStopAtTheTimeout(t *testing.T) {
 		joinCopies("JSON_TABLE('[1, 2, 3, 4]', '$[*]' COLUMNS (n INT PATH '$'))"),
 		"WITH c AS (SELECT * FROM numbers) " + joinCopies("c"),
 		"SELECT COUNT(*) FROM numbers w WHERE EXISTS (SELECT * FROM numbers x, numbers y, numbers z WHERE w.id + x.id + y.id + z.id = 0)",
-		"SELECT STD(x.id) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM numbers x, numbers y WHERE y.id < 80",
+		"SELECT STD(x.id) OVER (ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM numbers x, numbers y WHERE y.id < 20",
 	} {
 		_, err := db.Exec(query)
 		require.ErrorContains(t, err, "Error 3024", query)
