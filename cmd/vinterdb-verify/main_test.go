@@ -28,7 +28,7 @@ func TestExitCodesAndOutput(t *testing.T) {
 		{genesis + "--json valid/row-live.json", 0, `"row_count": 1`},
 		{genesis + "../offline/testdata/v1-bundle.html", 0, "matches its proofs"},
 		{"v2/bundle.html --genesis=v2/genesis.json", 0, "matches its proofs"},
-		{"--version", 0, "format versions 1 to 3"},
+		{"--version", 0, "format versions 1 to 4"},
 		{"--help", 0, "-trusted-statement file"},
 		{genesis + "invalid/receipt-network.json", 1, "network"},
 		{genesis + "valid/receipt-aborted.json --expect committed", 1, "expected outcome committed, actual aborted"},

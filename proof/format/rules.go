@@ -13,7 +13,7 @@ import (
 )
 
 // LatestVersion is the newest version of the ledger formats and replay rules that this release supports.
-const LatestVersion = 3
+const LatestVersion = 4
 
 // ErrInactive is wrapped by every error that reports a feature of a version that the network has not activated.
 var ErrInactive = errors.New("format version is not active")

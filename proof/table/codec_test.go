@@ -158,7 +158,7 @@ func TestSchemaRoundTripsAndRefusesNewerVersion(t *testing.T) {
 	require.ErrorContains(t, err, "not in canonical form", "a schema declares the lowest version that can express it")
 	encoded[0] = format.LatestVersion + 1
 	_, err = DecodeSchema(encoded)
-	require.ErrorContains(t, err, "format version=4")
+	require.ErrorContains(t, err, "format version=5")
 }
 
 func TestFinalizeRejectsInvalidSchemas(t *testing.T) {

@@ -29,7 +29,7 @@ export function verifyStatement(trust, statement) {
 
 /** Verifies that `header` is in `logTree`, and returns the header hash. */
 export function verifyHeader(logTree, header, path) {
-  check([1n, 2n, 3n].includes(header.format_version), `header format_version=${header.format_version}, expected 1 to 3`);
+  check([1n, 2n, 3n, 4n].includes(header.format_version), `header format_version=${header.format_version}, expected 1 to 4`);
   const headerHash = hashLeaf(Header.encode(header));
   checkEqual('log root', logTree.root, computeInclusionRoot(headerHash, header.height - 1n, logTree.size, path));
   return headerHash;

@@ -20,7 +20,7 @@ export class Verifier {
 
   constructor(genesisBytes) {
     this.#genesis = parseStrictJson(genesisBytes);
-    check([1n, 2n, 3n].includes(this.#genesis.version), `genesis version=${this.#genesis.version}, expected 1 to 3`);
+    check([1n, 2n, 3n, 4n].includes(this.#genesis.version), `genesis version=${this.#genesis.version}, expected 1 to 4`);
     Genesis.validate(this.#genesis, 'genesis');
     this.networkId = new Membership(this.#genesis).networkId;
     this.#trust = new Trust(this.#genesis);

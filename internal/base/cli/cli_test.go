@@ -37,5 +37,5 @@ func TestVersionFlagNamesFormatVersions(t *testing.T) {
 	root := &cobra.Command{Use: "tool"}
 	root.SetOut(&output)
 	require.Equal(t, ExitSuccess, Execute(t.Context(), root, []string{"--version"}))
-	require.Regexp(t, `^tool version \S+, commit \w+, format versions 1 to 3\n$`, output.String())
+	require.Regexp(t, `^tool version \S+, commit \w+, format versions 1 to 4\n$`, output.String())
 }

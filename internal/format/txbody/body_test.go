@@ -76,7 +76,7 @@ func TestEncodingVector(t *testing.T) {
 
 func TestNewerFormatIsRefusedByName(t *testing.T) {
 	_, err := Decode([]byte{format.LatestVersion + 1, 0, 0, 0, 0, 0})
-	require.ErrorContains(t, err, "format version=4, expected 1 to 3")
+	require.ErrorContains(t, err, "format version=5, expected 1 to 4")
 	_, err = (&Decoder{Rules: format.NewRules(1)}).Decode([]byte{2, 0, 0, 0, 0, 0})
 	require.ErrorContains(t, err, "format version=2, expected 1 to 1")
 	_, err = Decode([]byte{2, 0, 0, 0, 0, 0})

@@ -18,10 +18,12 @@ const (
 	RevisionEarlyBatches
 	// RevisionPartyClocks adds the party node's clock to the order service.
 	RevisionPartyClocks
+	// RevisionFormat4 has every addition of the release that introduced format version 4.
+	RevisionFormat4
 )
 
 // protocolNames starts with the name of the highest revision. RevisionInitial has none.
-var protocolNames = []string{"vinterdb/4", "vinterdb/3", "vinterdb/2"}
+var protocolNames = []string{"vinterdb/5", "vinterdb/4", "vinterdb/3", "vinterdb/2"}
 
 func getNegotiatedRevision(state tls.ConnectionState) Revision {
 	if index := slices.Index(protocolNames, state.NegotiatedProtocol); index >= 0 {
