@@ -139,6 +139,18 @@ func TestInvalidURLsAreRefusedWithoutQuotingThem(t *testing.T) {
 	}
 }
 
+func TestMistypedEndpointDoesNotSelectTheDefaultOne(t *testing.T) {
+	const endpoint = "http://127.0.0.1:9000"
+	require.NoError(t, archive.CheckURL("s3://bucket/prefix?region=us-east-1&endpoint="+endpoint))
+	for _, suffix := range []string{
+		"?region=us-east-1;endpoint=" + endpoint, "?region=us-east-1?endpoint=" + endpoint, "?region=us-east-1,endpoint=" + endpoint,
+		"&endpoint=" + endpoint, "?endpoint=" + endpoint + "%zz", "?endpoint=", "?endpoint", "?endpoint=&endpoint=" + endpoint,
+		"?endpoint=" + endpoint + "?region=us-east-1", "?endpoint=http://", "?Endpoint=" + endpoint, "?region=a&region=b",
+	} {
+		require.ErrorContains(t, archive.CheckURL("s3://bucket/prefix"+suffix), "the archive URL must be", suffix)
+	}
+}
+
 func TestUnmountDuringUploadsLosesNoObject(t *testing.T) {
 	sealed, directory := newFixture(t), filepath.Join(t.TempDir(), "mount")
 	unmount := sync.OnceValue(func() error {

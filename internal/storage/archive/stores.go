@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"regexp"
 	"strings"
 	"time"
 
@@ -21,7 +22,7 @@ import (
 )
 
 // The URL is not quoted, because it could hold a secret.
-var errInvalidURL = errors.New("the archive URL must be file:///PATH or s3://BUCKET/PREFIX, without credentials; s3 takes the parameters endpoint=http(s)://HOST and region")
+var errInvalidURL = errors.New("the archive URL must be file:///PATH or s3://BUCKET/PREFIX, without credentials; s3 takes the parameters endpoint=http(s)://HOST and region=NAME, each at most once and separated by &")
 
 // CheckURL returns an error unless text is a valid Options.URL.
 func CheckURL(text string) error {
@@ -76,15 +77,33 @@ type s3Store struct {
 	bucket, prefix string
 }
 
+var regionPattern = regexp.MustCompile(`^[A-Za-z0-9._-]*$`)
+
+// parseS3Parameters refuses every URL whose endpoint could be lost to a typing error, because the default one is a third party's.
+func parseS3Parameters(location *url.URL) (endpoint *url.URL, region string, _ error) {
+	parameters, err := url.ParseQuery(location.RawQuery) // URL.Query would discard malformed pairs.
+	if err != nil || strings.Contains(location.Host+location.Path, "endpoint=") {
+		return nil, "", errInvalidURL
+	}
+	for name, values := range parameters {
+		if name != "endpoint" && name != "region" || len(values) != 1 || values[0] == "" {
+			return nil, "", errInvalidURL
+		}
+	}
+	region = parameters.Get("region")
+	endpoint, err = url.Parse(cmp.Or(parameters.Get("endpoint"), "https://s3.amazonaws.com"))
+	if err != nil || !regionPattern.MatchString(region) || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" ||
+		endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" || endpoint.RawQuery != "" || endpoint.Fragment != "" {
+		return nil, "", errInvalidURL
+	}
+	return endpoint, region, nil
+}
+
 func newS3Store(location *url.URL) (objectStore, error) {
 	const maxAttempts = 3
-	parameters := location.Query()
-	endpoint, err := url.Parse(cmp.Or(parameters.Get("endpoint"), "https://s3.amazonaws.com"))
-	region := parameters.Get("region")
-	parameters.Del("endpoint")
-	parameters.Del("region")
-	if err != nil || len(parameters) > 0 || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
-		return nil, errInvalidURL
+	endpoint, region, err := parseS3Parameters(location)
+	if err != nil {
+		return nil, err
 	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
