@@ -9,9 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
-	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 )
 
 func TestActivationIsRefusedWhileAJobConvertsByText(t *testing.T) {
@@ -40,13 +38,7 @@ func TestActivationIsRefusedWhileAJobConvertsByText(t *testing.T) {
 	cancel()
 	require.ErrorIs(t, <-result, context.Canceled)
 
-	network.StopNodes(cluster.ListNames(network.Nodes)...)
-	for _, member := range network.Nodes {
-		require.NoError(t, startRelease(network, member, clustertest.BuildBinary(t, "cmd/vinterdb")))
-	}
-	for _, member := range network.Nodes {
-		network.WaitForStatus(member.Name, func(status httpapi.Status) bool { return status.Ready })
-	}
+	upgradeAllNodes(t, network)
 	clustertest.WaitUntil(t, func() error {
 		refusal := submitActivation(t, network)
 		require.NotZero(t, refusal.ExitCode)

@@ -17,23 +17,23 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-func waitForActivation(t *testing.T, network *clustertest.Cluster) {
+// waitForActivation activates the latest version, and waits until the running replica nodes have it.
+func waitForActivation(t *testing.T, network *clustertest.Cluster, stoppedNames ...string) {
 	clustertest.WaitUntil(t, func() error {
 		if result := submitActivation(t, network); result.ExitCode != 0 {
 			return fmt.Errorf("activate version %d: %s", proof.FormatVersion, result.Stderr)
 		}
 		return nil
 	})
-}
-
-func TestNodeThatMissedTheUpgradeStopsUntilItIsUpgraded(t *testing.T) {
-	for _, commit := range []string{version1Commit, version2Commit} {
-		t.Run(commit, func(t *testing.T) { runMissedUpgrade(t, commit) })
+	for _, replica := range network.ListNodes(proof.RoleReplica) {
+		if !slices.Contains(stoppedNames, replica.Name) {
+			network.WaitForStatus(replica.Name, func(status httpapi.Status) bool { return status.FormatVersion == proof.FormatVersion })
+		}
 	}
 }
 
-func runMissedUpgrade(t *testing.T, commit string) {
-	oldBinary, newBinary := filepath.Join(buildRelease(t, commit), "vinterdb"), clustertest.BuildBinary(t, "cmd/vinterdb")
+func TestNodeThatMissedTheUpgradeStopsUntilItIsUpgraded(t *testing.T) {
+	oldBinary, newBinary := filepath.Join(buildRelease(t, previousCommit), "vinterdb"), clustertest.BuildBinary(t, "cmd/vinterdb")
 	network, outdatedNames := startReleasedNetwork(t, oldBinary, 3, 1), []string{"log3", "party3-verifier", "party3-replica1"}
 	startUpgradedNode := func(member cluster.Node) {
 		require.NoError(t, network.StartNode(member.Name, append([]string{newBinary}, member.Command[1:]...)...))
@@ -45,7 +45,7 @@ func runMissedUpgrade(t *testing.T, commit string) {
 		}
 	}
 	network.WaitForStatus("party1-replica1", func(status httpapi.Status) bool { return status.Ready })
-	waitForActivation(t, network)
+	waitForActivation(t, network, outdatedNames...)
 	_, err := network.OpenDB("party1-replica1").Exec("CREATE TABLE created_later (id INT PRIMARY KEY)")
 	require.NoError(t, err)
 

@@ -14,11 +14,11 @@ import (
 	"github.com/vinterhall/vinterdb/internal/tool/governance"
 )
 
-func TestUpgradedReplicaFollowsARecoveryFromVerifiersOfTheSecondRelease(t *testing.T) {
+func TestUpgradedReplicaFollowsARecoveryFromVerifiersOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	oldBinary, newBinary := filepath.Join(buildRelease(t, version2Commit), "vinterdb"), clustertest.BuildBinary(t, "cmd/vinterdb")
+	oldBinary, newBinary := filepath.Join(buildRelease(t, previousCommit), "vinterdb"), clustertest.BuildBinary(t, "cmd/vinterdb")
 	for name, submitter := range map[string]struct{ node, binary string }{
-		"no node has an authorization":         {"party1-verifier", oldBinary},
+		"a verifier has the authorization":     {"party1-verifier", oldBinary},
 		"a replica node has the authorization": {"party1-replica1", newBinary},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -47,9 +47,9 @@ func TestUpgradedDirectoriesArePrunedAndSealedInPlaceDespiteKills(t *testing.T) 
 		require.NoError(t, startRelease(network, member, newBinary))
 		require.Empty(t, network.WaitForStatus(member.Name, func(status httpapi.Status) bool { return status.Ready }).Alarms)
 	}
+	upgradeAllNodes(t, network)
+	waitForActivation(t, network)
 	for _, member := range []cluster.Node{verifier, replica} {
-		network.KillNodes(member.Name)
-		startNode(member)
 		require.False(t, hasFile(member, "default-retention"), "an upgraded directory keeps its history by default")
 		config, err := nodeconfig.Load(member.ConfigFile)
 		require.NoError(t, err)

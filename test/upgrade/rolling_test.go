@@ -25,6 +25,8 @@ import (
 const (
 	version1Commit = "f674e1a"
 	version2Commit = "f416a5f"
+	// previousCommit has version 3. It is the only release whose nodes can run beside the current ones.
+	previousCommit = "2eb96b3"
 )
 
 // buildRelease builds a release from the repository's history, and returns the directory of its executables.
@@ -66,6 +68,17 @@ func startReleasedNetwork(t *testing.T, binary string, partyCount, replicaCount 
 // startRelease starts a node with another executable.
 func startRelease(network *clustertest.Cluster, member cluster.Node, binary string) error {
 	return network.StartNode(member.Name, append([]string{binary}, member.Command[1:]...)...)
+}
+
+// upgradeAllNodes kills every node before it starts any with the current code, and waits until all are ready.
+func upgradeAllNodes(t *testing.T, network *clustertest.Cluster) {
+	network.KillNodes(cluster.ListNames(network.Nodes)...)
+	for _, member := range network.Nodes {
+		require.NoError(t, startRelease(network, member, clustertest.BuildBinary(t, "cmd/vinterdb")))
+	}
+	for _, member := range network.Nodes {
+		require.Empty(t, network.WaitForStatus(member.Name, func(status httpapi.Status) bool { return status.Ready }).Alarms)
+	}
 }
 
 // paymentLoad commits at every party until it is stopped. Each payment adds a row and increments one shared total.
@@ -134,22 +147,32 @@ func submitActivation(t *testing.T, network *clustertest.Cluster) clustertest.Co
 	return clustertest.RunCommand(t, "vinterdb", network.ApproveProposal("party1-replica1", "activate-format", fmt.Sprint(proof.FormatVersion))...)
 }
 
-func TestRollingUpgradeActivatesTheLatestVersionUnderLoad(t *testing.T) {
+func TestOlderReleasesUpgradeAllNodesAtOnce(t *testing.T) {
 	t.Parallel()
-	t.Run(version1Commit, func(t *testing.T) { runRollingUpgrade(t, version1Commit, collatedTables, upgradeCollations) })
-	t.Run(version2Commit, func(t *testing.T) { runRollingUpgrade(t, version2Commit, referringTables, reloadParentTable) })
+	for commit, steps := range map[string]struct {
+		setupScript   string
+		useNewVersion func(*testing.T, *clustertest.Cluster)
+	}{version1Commit: {collatedTables, upgradeCollations}, version2Commit: {referringTables, reloadParentTable}} {
+		t.Run(commit, func(t *testing.T) {
+			network := startReleasedNetwork(t, filepath.Join(buildRelease(t, commit), "vinterdb"), 2, 2)
+			clustertest.RunSuccessfully(t, "vinterdb", "sql", "--dsn", network.GetNode("party1-replica1").DSN, "-e", steps.setupScript)
+			upgradeAllNodes(t, network)
+			waitForActivation(t, network)
+			steps.useNewVersion(t, network)
+		})
+	}
 }
 
-// runRollingUpgrade runs setupScript on the release at commit, and calls useNewVersion after the activation.
-func runRollingUpgrade(t *testing.T, commit, setupScript string, useNewVersion func(*testing.T, *clustertest.Cluster)) {
-	oldDirectory, newBinary := buildRelease(t, commit), clustertest.BuildBinary(t, "cmd/vinterdb")
+func TestRollingUpgradeActivatesTheLatestVersionUnderLoad(t *testing.T) {
+	t.Parallel()
+	oldDirectory, newBinary := buildRelease(t, previousCommit), clustertest.BuildBinary(t, "cmd/vinterdb")
 	oldAudit, newAudit := filepath.Join(oldDirectory, "vinterdb-audit"), clustertest.BuildBinary(t, "cmd/vinterdb-audit")
 	network := startReleasedNetwork(t, filepath.Join(oldDirectory, "vinterdb"), 2, 2)
 	genesisFlag, verifier := "--genesis="+network.GenesisFile, network.GetNode("party2-verifier")
 	verifierFlags := []string{genesisFlag, "--url=" + verifier.HTTPURL, "--token=" + verifier.Token}
 	clustertest.RunSuccessfully(t, "vinterdb", "sql", "--dsn", network.GetNode("party1-replica1").DSN, "-e",
 		`CREATE TABLE payments (id BIGINT AUTO_INCREMENT PRIMARY KEY, party VARCHAR(9), KEY (party));
-		CREATE TABLE totals (id INT PRIMARY KEY, amount INT CHECK (amount >= 0)); INSERT INTO totals VALUES (1, 0);`+setupScript)
+		CREATE TABLE totals (id INT PRIMARY KEY, amount INT CHECK (amount >= 0)); INSERT INTO totals VALUES (1, 0)`)
 	load := startPaymentLoad(t, network)
 
 	documents := load.waitForReceipts(t)
@@ -184,7 +207,6 @@ func runRollingUpgrade(t *testing.T, commit, setupScript string, useNewVersion f
 	require.Error(t, err, "a receipt of the latest version needs the new release: %s", output)
 	load.isStopping.Store(true)
 	require.NoError(t, load.clients.Wait())
-	useNewVersion(t, network)
 
 	var paymentCount int64
 	var height proof.Height

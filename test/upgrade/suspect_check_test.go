@@ -8,8 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
-	"github.com/vinterhall/vinterdb/internal/dev/cluster"
-	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 )
 
 func TestStoredCheckWithAnExponentIsNotSuspect(t *testing.T) {
@@ -29,11 +27,8 @@ func TestStoredCheckWithAnExponentIsNotSuspect(t *testing.T) {
 		_, err := connection.Exec(fmt.Sprintf("CREATE TABLE offers%d (id INT PRIMARY KEY, price DECIMAL(19,4), quantity INT, CHECK (%s)) POLICY (INSERT CHECK (%[2]s))", index, condition))
 		require.NoError(t, err)
 	}
-	network.StopNodes(cluster.ListNames(network.Nodes)...)
-	for _, member := range network.Nodes {
-		require.NoError(t, startRelease(network, member, clustertest.BuildBinary(t, "cmd/vinterdb")))
-	}
-	network.StartAll()
+	upgradeAllNodes(t, network)
+	waitForActivation(t, network)
 	connection = network.Dial(replica, sqlclient.Options{})
 	for index, condition := range conditions {
 		suspectCount, err := connection.QueryInt("SELECT COUNT(*) FROM ledger.suspect_checks WHERE table_name NOT LIKE '%wide_sums'")

@@ -198,7 +198,9 @@ func TestDataDirectoriesAndBackupKeepTheirContent(t *testing.T) {
 		f.StartNodes(restored.Name)
 		f.requireRecordedResults(restored.Name)
 
-		f.requireAuditAndBackup(recordedHeight, f.commitAndCountersign())
+		if f.Genesis.Version >= 3 { // An older network writes only after the activation.
+			f.requireAuditAndBackup(recordedHeight, f.commitAndCountersign())
+		}
 		waitForActivation(t, f.Cluster)
 		height := f.commitAndCountersign()
 		require.EqualValues(t, proof.FormatVersion, f.WaitForStatus(restored.Name, func(status httpapi.Status) bool { return status.Height >= height }).FormatVersion)
