@@ -69,7 +69,7 @@ func (run *commandRun) authorizeObject(object ownedObject, commandImpact impact)
 func (run *commandRun) authorizeDefinition(owner proof.PartyID, row catalog.Row, commandImpact impact) error {
 	object := ownedObject{owner: owner, subject: row.Table, version: 1}
 	if run.rules.LetsQuorumDropAnyObject() {
-		stored, _, err := run.writer.Get(row.Table, row.Key)
+		stored, _, err := run.reader.Get(row.Table, row.Key)
 		if err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ func (executor *executor) checkCatalogRead(access *txbody.TableAccess, snapshotH
 		if !isValidKeyLength(lookup.Key) {
 			return newAbort(proof.OutcomeMalformed, "key of a view").withTable(access.ID)
 		}
-		row, isFound, err := executor.writer.Get(access.ID, lookup.Key)
+		row, isFound, err := executor.reader.Get(access.ID, lookup.Key)
 		if err != nil {
 			return err
 		}

@@ -30,6 +30,7 @@ type executor struct {
 	cannotScan bool
 
 	// The current batch.
+	reader     rowReader
 	writer     *state.Writer
 	header     *proof.Header
 	membership *proof.Membership
@@ -63,7 +64,7 @@ type executor struct {
 }
 
 func (executor *executor) beginBatch(writer *state.Writer, prepared *Prepared) {
-	executor.writer, executor.rules = writer, prepared.Batch.Header.Rules()
+	executor.reader, executor.writer, executor.rules = writer, writer, prepared.Batch.Header.Rules()
 	executor.evaluator.Rules = executor.rules
 	executor.header, executor.membership, executor.assumedCatalog = &prepared.Batch.Header, prepared.membership, prepared.assumedCatalog
 	executor.committedCatalog, executor.catalog, executor.hasTableChanges = writer.Catalog(), writer.Catalog(), false
@@ -101,7 +102,7 @@ func (executor *executor) getRow(id table.ID, key []byte) ([]byte, proof.Positio
 	if change := executor.changes.findChange(id, key); change != nil {
 		return change.newRow, executor.position, executor.chargeLookup(id, change.newRow)
 	}
-	row, isFound, err := executor.writer.Get(id, key)
+	row, isFound, err := executor.reader.Get(id, key)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -78,9 +78,9 @@ func (finder *rowFinder) FindRow(schema *table.Schema, index *table.Index, key [
 		})
 		return data, finder.err
 	}
-	data, finder.err = finder.writer.GetData(schema.ID, key)
-	if finder.err == nil {
-		finder.err = finder.chargeWork(workPerLookup + len(data))
+	var row state.Row
+	if row, _, finder.err = finder.reader.Get(schema.ID, key); finder.err == nil {
+		finder.err = finder.chargeWork(workPerLookup + len(row.Data))
 	}
-	return data, finder.err
+	return row.Data, finder.err
 }

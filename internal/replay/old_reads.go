@@ -30,7 +30,7 @@ func (executor *executor) checkOldReads(access *txbody.TableAccess, snapshotHeig
 		if !isValidKeyLength(lookup.Key) {
 			return tooOld
 		}
-		row, isFound, err := executor.writer.Get(access.ID, lookup.Key)
+		row, isFound, err := executor.reader.Get(access.ID, lookup.Key)
 		if err != nil {
 			return err
 		}

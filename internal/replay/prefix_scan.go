@@ -14,7 +14,7 @@ func (executor *executor) visitPrefixRows(prefix indexPrefix, value []byte, visi
 		return err
 	}
 	executor.boundBuffer = table.AppendPrefixEnd(append(executor.boundBuffer[:0], value...))
-	cursor := prefixCursor{writer: executor.writer, schema: prefix.schema, unread: state.Range{Index: prefix.index.ID, Lower: value, Upper: executor.boundBuffer}}
+	cursor := prefixCursor{reader: executor.reader, writer: executor.writer, schema: prefix.schema, unread: state.Range{Index: prefix.index.ID, Lower: value, Upper: executor.boundBuffer}}
 	cursor.includesTombstones = prefix.index.ID == table.PrimaryIndex && !executor.rules.SkipsDeletedChildren()
 	if !cursor.includesTombstones && executor.canCacheGaps(prefix) {
 		cursor.gaps = &executor.gaps
@@ -59,6 +59,7 @@ func (executor *executor) canCacheGaps(prefix indexPrefix) bool {
 
 // prefixCursor scans an index range and skips its known gaps. gaps is nil if the index has none.
 type prefixCursor struct {
+	reader rowReader
 	writer *state.Writer
 	schema *table.Schema
 	gaps   *indexGaps
@@ -132,9 +133,9 @@ func (cursor *prefixCursor) openIterator() (skippedCount int) {
 	}
 	switch {
 	case cursor.includesTombstones:
-		cursor.iterator = cursor.writer.ScanVersions(id, bounds)
+		cursor.iterator = cursor.reader.ScanVersions(id, bounds)
 	case bytes.Compare(bounds.Lower, bounds.Upper) < 0:
-		cursor.iterator = cursor.writer.Scan(id, cursor.schema, bounds)
+		cursor.iterator = cursor.reader.Scan(id, cursor.schema, bounds)
 	}
 	return skippedCount
 }
