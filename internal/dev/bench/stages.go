@@ -12,6 +12,8 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/committrace"
 )
 
+const commitDurationMetricName = "vinterdb_commit_duration_seconds"
+
 // StageReport describes one stage of committrace during a step.
 type StageReport struct {
 	Stage            string  `json:"stage"`
@@ -19,12 +21,14 @@ type StageReport struct {
 	MeanMilliseconds float64 `json:"mean_ms"`
 	// P99Milliseconds is the upper bound of a histogram bucket, so it is up to 41% too high.
 	P99Milliseconds float64 `json:"p99_ms"`
+
+	stage committrace.Stage
 }
 
-// addStageIncreases adds the increase of each series of the stage histogram to totals.
+// addStageIncreases adds the increase of each series of the histograms of stages and whole commits to totals.
 func addStageIncreases(totals, before, after map[string]float64) map[string]float64 {
 	for series, value := range after {
-		if strings.HasPrefix(series, committrace.MetricName) {
+		if strings.HasPrefix(series, committrace.MetricName) || strings.HasPrefix(series, commitDurationMetricName) {
 			totals[series] += value - before[series]
 		}
 	}
@@ -32,11 +36,11 @@ func addStageIncreases(totals, before, after map[string]float64) map[string]floa
 }
 
 func buildStageReports(increases map[string]float64) (reports []StageReport) {
-	for _, stage := range committrace.StageNames {
+	for stage := range committrace.StageCount {
 		formatSeries := func(suffix string) string {
 			return fmt.Sprintf("%s_%s{stage=%q", committrace.MetricName, suffix, stage)
 		}
-		report := StageReport{Stage: stage, SampleCount: increases[formatSeries("count")+"}"]}
+		report := StageReport{Stage: stage.String(), stage: stage, SampleCount: increases[formatSeries("count")+"}"]}
 		if report.SampleCount == 0 {
 			continue
 		}
@@ -64,8 +68,19 @@ func writeStageTable(table io.Writer, roles []Usage) {
 		fmt.Fprint(table, "\n  Commit stage\tMean ms\tp99 ms, at most\n")
 	}
 	for _, usage := range roles {
-		for _, stage := range usage.Stages {
-			fmt.Fprintf(table, "  %s: %s\t%.2f\t%.1f\n", usage.Role, stage.Stage, stage.MeanMilliseconds, stage.P99Milliseconds)
+		var stageTotal float64
+		for _, report := range usage.Stages {
+			name := report.Stage
+			if report.stage.IsPartOfOrder() {
+				name = "order/" + name
+			} else {
+				stageTotal += report.MeanMilliseconds
+			}
+			fmt.Fprintf(table, "  %s: %s\t%.2f\t%.1f\n", usage.Role, name, report.MeanMilliseconds, report.P99Milliseconds)
+		}
+		if count := usage.stageIncreases[commitDurationMetricName+"_count"]; count > 0 {
+			mean := 1000 * usage.stageIncreases[commitDurationMetricName+"_sum"] / count
+			fmt.Fprintf(table, "  %s: in no stage\t%.2f\n  %s: whole commit\t%.2f\n", usage.Role, mean-stageTotal, usage.Role, mean)
 		}
 	}
 }

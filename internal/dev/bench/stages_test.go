@@ -22,14 +22,12 @@ func TestStageReportCoversOnlyTheStep(t *testing.T) {
 		require.NoError(t, err)
 		return metrics
 	}
-	trace.Observe(committrace.Queue, time.Second)
-	trace.Observe(committrace.Replay, time.Second)
+	trace.Observe(committrace.Queue, time.Second, 1)
+	trace.Observe(committrace.Replay, time.Second, 1)
 	before := readMetrics()
-	for range 98 {
-		trace.Observe(committrace.Replay, time.Millisecond)
-	}
-	trace.Observe(committrace.Replay, 7*time.Millisecond)
-	trace.Observe(committrace.Replay, 95*time.Millisecond)
+	trace.Observe(committrace.Replay, time.Millisecond, 98)
+	trace.Observe(committrace.Replay, 7*time.Millisecond, 1)
+	trace.Observe(committrace.Replay, 95*time.Millisecond, 1)
 
 	reports := buildStageReports(addStageIncreases(map[string]float64{}, before, readMetrics()))
 	require.Len(t, reports, 1)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/network/committrace"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -47,7 +46,7 @@ func (pending *pendingBatches) takeGroup(commit []byte) (group []*proof.Batch) {
 
 // ingestGroup verifies a group against its commit frame and appends the batches that are new.
 func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte, isFallback bool) error {
-	start, reader := time.Now(), canon.NewReader(commit)
+	reader := canon.NewReader(commit)
 	lastHeight, checkpoint, coverHashes := proof.Height(reader.ReadUvarint()), proof.ReadCheckpoint(&reader), proof.ReadHashes(&reader)
 	if err := reader.Err(); err != nil {
 		return err
@@ -110,7 +109,6 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte,
 	if refused := batches[store.Height()-height:]; errors.Is(err, proof.ErrInvalid) && len(refused) > 0 {
 		subscriber.reportEvidence(proveBrokenChain(store, refused, coverHashes, history.ProveCheckpoint(checkpoint)))
 	}
-	subscriber.config.Trace.Observe(committrace.Receive, time.Since(start))
 	subscriber.freshness.matchPending()
 	return err
 }

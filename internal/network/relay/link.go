@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/committrace"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -152,6 +153,7 @@ func keepBuffer(buffer *[]byte, used []byte) {
 func (link *link) receiveFrames(ctx context.Context, conn *transport.Conn) error {
 	var buffers frameBuffers
 	var pending pendingBatches
+	var delays committrace.Link
 	link.duplicateBytes = 0
 	pollSentAt, err := link.sendPoll(conn)
 	for err == nil {
@@ -168,6 +170,8 @@ func (link *link) receiveFrames(ctx context.Context, conn *transport.Conn) error
 			if err = link.subscriber.recordContact(ctx); err == nil {
 				err = link.subscriber.ingestGroup(pending.takeGroup(payload), bytes.Clone(payload), link.isFallback)
 			}
+		case framePath:
+			err = link.subscriber.receivePath(&delays, conn, payload)
 		case frameStatus:
 			if err = link.handleStatus(ctx, bytes.Clone(payload), pollSentAt); err == nil {
 				pollSentAt, err = link.sendPoll(conn)

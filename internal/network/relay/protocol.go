@@ -39,6 +39,9 @@ const (
 	// frameCompressedBatch holds the payload of a frameBatch as one Zstandard frame. It requires
 	// transport.RevisionCompression.
 	frameCompressedBatch byte = 8
+	// framePath holds a path of package committrace, ahead of the frameCommit with its checkpoint. It requires
+	// transport.RevisionFormat4.
+	framePath byte = 31
 )
 
 const (

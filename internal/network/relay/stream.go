@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
-	"github.com/vinterhall/vinterdb/internal/network/committrace"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
@@ -98,7 +97,7 @@ func (s *stream) selectCheckpoint() *proof.Checkpoint {
 // sendGroup sends the next batches under checkpoint that the subscriber lacks, and their commit frame.
 // It sends nothing if the subscription starts on another branch.
 func (s *stream) sendGroup(checkpoint *proof.Checkpoint) (isOnBranch bool, _ error) {
-	start, height := time.Now(), s.committedHeight
+	height := s.committedHeight
 	if s.checkpoint == nil {
 		if root, err := s.store.RootAt(height); err != nil || root != s.start.root {
 			return false, err
@@ -133,9 +132,10 @@ func (s *stream) sendGroup(checkpoint *proof.Checkpoint) (isOnBranch bool, _ err
 	s.committedHeight, s.checkpoint = height, checkpoint
 	commit := proof.AppendHashes(checkpoint.Append(canon.AppendUvarint(make([]byte, 0, 512), height)), hashes)
 	history := s.store.Membership()
-	err = s.conn.Send(frameCommit, ledger.AppendChanges(commit, history, height, findLastLogKeyChange(history, height, checkpoint.Height)))
-	s.trace.Observe(committrace.Send, time.Since(start))
-	return true, err
+	if height == checkpoint.Height {
+		s.bufferPath(s.conn, height)
+	}
+	return true, s.conn.Send(frameCommit, ledger.AppendChanges(commit, history, height, findLastLogKeyChange(history, height, checkpoint.Height)))
 }
 
 // findLastLogKeyChange returns the height of the last change that a checkpoint at checkpointHeight depends on, and at

@@ -178,9 +178,7 @@ func (service *logNode) GetLimits() *proof.Limits { return &service.store.Member
 func (service *logNode) Submit(client consensus.Client, requestID uint64, submission proof.Submission) {
 	arrivalTime := time.Now()
 	service.update(func(core *consensus.Node) {
-		if core.Status().AcceptsRequests {
-			service.stages.observeSubmission(arrivalTime)
-		}
+		service.stages.observeSubmission(client.Peer().ID, &submission, arrivalTime)
 		core.Submit(client, requestID, submission)
 	})
 }

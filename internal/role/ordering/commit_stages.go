@@ -4,39 +4,64 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/network/committrace"
+	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// stageTimer derives a log node's commit stages from the heights of its ledger.
-type stageTimer struct {
+// tracedLog measures a leader's commit stages at the state machine's writes. It is guarded by logNode.mutex.
+type tracedLog struct {
+	consensus.Log
 	trace *committrace.Trace
-	// queuedSince is the arrival of the first submission after the batch at height, or zero.
-	queuedSince time.Time
-	height      proof.Height
-	// One batch at a time is timed until its checkpoint. timedHeight is 0 in between.
-	timedHeight proof.Height
-	appendTime  time.Time
+	// isLeader is the node's role after the previous input.
+	isLeader bool
+	// appends is indexed by height, modulo its length.
+	appends [64]appendedBatch
+	// arrivals describes the submissions since the last batch.
+	arrivals []submissionArrival
+	// uploadLinks measures the delay from each origin.
+	uploadLinks map[proof.NodeID]*committrace.Link
 }
 
-func (timer *stageTimer) observeSubmission(arrivalTime time.Time) {
-	if timer.queuedSince.IsZero() {
-		timer.queuedSince = arrivalTime
-	}
+type appendedBatch struct {
+	header proof.Header
+	time   time.Time
 }
 
-func (timer *stageTimer) observeHeights(height, checkpointHeight proof.Height) {
-	if timer.timedHeight != 0 && checkpointHeight >= timer.timedHeight {
-		timer.trace.Observe(committrace.Replicate, time.Since(timer.appendTime))
-		timer.timedHeight = 0
-	}
-	if height == timer.height {
+type submissionArrival struct {
+	time             time.Time
+	transactionCount int
+}
+
+func (log *tracedLog) observeSubmission(sender proof.NodeID, submission *proof.Submission, arrivalTime time.Time) {
+	const maxArrivalCount = 4096
+	if !log.isLeader || len(log.arrivals) >= maxArrivalCount {
 		return
 	}
-	if !timer.queuedSince.IsZero() {
-		timer.trace.Observe(committrace.Batch, time.Since(timer.queuedSince))
+	if log.uploadLinks[sender] == nil {
+		log.uploadLinks[sender] = &committrace.Link{}
 	}
-	timer.height, timer.queuedSince = height, time.Time{}
-	if timer.timedHeight == 0 && height > checkpointHeight {
-		timer.timedHeight, timer.appendTime = height, time.Now()
+	delay := log.uploadLinks[sender].MeasureExcessDelay(time.Duration(submission.SignedTime)*time.Microsecond, time.Duration(arrivalTime.UnixNano()))
+	log.trace.Observe(committrace.Upload, delay, len(submission.Transactions))
+	log.arrivals = append(log.arrivals, submissionArrival{arrivalTime, len(submission.Transactions)})
+}
+
+func (log *tracedLog) Append(batch *proof.Batch) error {
+	if log.isLeader {
+		now := time.Now()
+		log.appends[batch.Header.Height%proof.Height(len(log.appends))] = appendedBatch{batch.Header, now}
+		for _, arrival := range log.arrivals {
+			log.trace.Observe(committrace.Batch, now.Sub(arrival.time), arrival.transactionCount)
+		}
 	}
+	log.arrivals = log.arrivals[:0]
+	return log.Log.Append(batch)
+}
+
+// SetCheckpoint starts the path first, because the store wakes the streams that send it.
+func (log *tracedLog) SetCheckpoint(checkpoint *proof.Checkpoint) error {
+	appended := &log.appends[checkpoint.Height%proof.Height(len(log.appends))]
+	if log.isLeader && appended.header.Height == checkpoint.Height && appended.header.Term == checkpoint.Term {
+		log.trace.StartPath(&appended.header, appended.time)
+	}
+	return log.Log.SetCheckpoint(checkpoint)
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/committrace"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
@@ -25,7 +26,9 @@ const (
 	// peerService carries consensus messages from the dialer to the listener, which answers each
 	// KindClock frame with an empty one. Both sides thus notice a dead link. The suffix is the version.
 	peerService = "raft/1"
-	peerTimeout = 3 * consensus.ClockInterval
+	// kindPath holds a path of package committrace, ahead of the message with its checkpoint. It requires transport.RevisionFormat4.
+	kindPath    byte = 0xff
+	peerTimeout      = 3 * consensus.ClockInterval
 	// peerQueueLength bounds the messages that wait for one socket. Raft's flow control bounds their bytes.
 	peerQueueLength = 1024
 	// minLargeAppendBytes is the size from which an append can take longer than the interval between heartbeats.
@@ -38,13 +41,10 @@ const (
 type peerLinks struct {
 	ctx      context.Context
 	endpoint *transport.Endpoint
+	trace    *committrace.Trace
 	group    logclient.PeerGroup
 	// connected maps the NodeID of each connected peer to its *peerLink.
 	connected sync.Map
-}
-
-func newPeerLinks(ctx context.Context, endpoint *transport.Endpoint) *peerLinks {
-	return &peerLinks{ctx: ctx, endpoint: endpoint}
 }
 
 // findPredecessors reads consensus.Config.Predecessors from the node's membership file.
@@ -149,15 +149,15 @@ func (links *peerLinks) runLink(ctx context.Context, conn *transport.Conn) error
 		links.connected.Store(conn.Peer().ID, link)
 		defer links.connected.CompareAndDelete(conn.Peer().ID, link)
 		group, ctx := errgroup.WithContext(ctx)
-		startSender(ctx, group, heartbeatConn, link.heartbeats, peerTimeout)
+		links.startSender(ctx, group, heartbeatConn, link.heartbeats, peerTimeout)
 		// Its answers wait for the batches before them.
-		startSender(ctx, group, conn, link.messages, peerTimeout+consensus.GetMaxTransferTime(links.endpoint.Membership().Limits.MaxBatchBytes))
+		links.startSender(ctx, group, conn, link.messages, peerTimeout+consensus.GetMaxTransferTime(links.endpoint.Membership().Limits.MaxBatchBytes))
 		return group.Wait()
 	})
 }
 
 // startSender sends the messages of queue until ctx ends or the peer gives no answer for timeout.
-func startSender(ctx context.Context, group *errgroup.Group, conn *transport.Conn, queue <-chan consensus.Message, timeout time.Duration) {
+func (links *peerLinks) startSender(ctx context.Context, group *errgroup.Group, conn *transport.Conn, queue <-chan consensus.Message, timeout time.Duration) {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	group.Go(func() error {
 		for {
@@ -173,6 +173,7 @@ func startSender(ctx context.Context, group *errgroup.Group, conn *transport.Con
 			case <-ctx.Done():
 				return ctx.Err()
 			case message := <-queue:
+				links.bufferPath(conn, message)
 				kind, parts := message.Encode()
 				if conn.Buffer(kind, parts...) == nil && len(queue) == 0 {
 					_ = conn.Flush()
@@ -182,16 +183,32 @@ func startSender(ctx context.Context, group *errgroup.Group, conn *transport.Con
 	})
 }
 
+// bufferPath precedes a message that carries a checkpoint with that checkpoint's path.
+func (links *peerLinks) bufferPath(conn *transport.Conn, message consensus.Message) {
+	if envelope, isRaft := message.(*consensus.RaftMessage); isRaft && envelope.GetCheckpoint() != nil && conn.Revision() >= transport.RevisionFormat4 {
+		if path := links.trace.EncodePath(envelope.GetCheckpoint().Height, committrace.Announce); path != nil {
+			_ = conn.Buffer(kindPath, path)
+		}
+	}
+}
+
 func (service *logNode) servePeer(_ context.Context, conn *transport.Conn) error {
 	peer := conn.Peer()
 	if peer.Role != proof.RoleLog {
 		return fmt.Errorf("node %s has role %s, expected %s", peer.Name, peer.Role, proof.RoleLog)
 	}
 	defer service.update(func(core *consensus.Node) { core.HandleDisconnect(peer.ID) })
+	var delays committrace.Link
 	for {
 		kind, payload, err := conn.Receive(peerTimeout)
 		if err != nil {
 			return err
+		}
+		if kind == kindPath {
+			if err := service.runtime.CommitTrace.ReceivePath(&delays, payload, committrace.Announce); err != nil {
+				return err
+			}
+			continue
 		}
 		message, err := consensus.DecodeMessage(kind, payload)
 		if err != nil {

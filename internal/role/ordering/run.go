@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/committrace"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/lease"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
@@ -39,7 +40,7 @@ type logNode struct {
 
 	mutex sync.Mutex
 	// The next four fields are guarded by mutex.
-	stages stageTimer
+	stages tracedLog
 	core   *consensus.Node
 	links  *peerLinks
 	// timerDeadline is the monotonic time at which timer fires.
@@ -75,9 +76,10 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	marks := openMarkStore(memoryBackedRoot, runtime.InitialMembership.NetworkID, runtime.Self.ID, runtime.Logger)
 	defer marks.close()
 	service := &logNode{
-		runtime: runtime, store: store, marks: marks, startTime: time.Now(), stages: stageTimer{trace: runtime.CommitTrace},
-		relay: relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: store, Logger: runtime.Logger, Trace: runtime.CommitTrace, IsLogNode: true}),
-		timer: time.NewTimer(0), syncRequests: make(chan syncRequest, 1), failures: make(chan error, 1),
+		runtime: runtime, store: store, marks: marks, startTime: time.Now(),
+		stages: tracedLog{Log: store, trace: runtime.CommitTrace, uploadLinks: map[proof.NodeID]*committrace.Link{}},
+		relay:  relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: store, Logger: runtime.Logger, Trace: runtime.CommitTrace, IsLogNode: true}),
+		timer:  time.NewTimer(0), syncRequests: make(chan syncRequest, 1), failures: make(chan error, 1),
 	}
 	if err = service.serve(ctx); errors.Is(err, consensus.ErrInconsistent) {
 		return errors.Join(fmt.Errorf("%w; if a restart fails again, move data_dir aside and start with an empty one", err), marks.discard())
@@ -92,7 +94,7 @@ func (service *logNode) serve(ctx context.Context) error {
 	// The work continues during the handover that follows the end of ctx.
 	workContext, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	group, workContext := errgroup.WithContext(workContext)
-	service.links = newPeerLinks(workContext, service.runtime.Endpoint)
+	service.links = &peerLinks{ctx: workContext, endpoint: service.runtime.Endpoint, trace: service.runtime.CommitTrace}
 	defer func() {
 		stopWork()
 		service.mutex.Lock()
@@ -152,7 +154,7 @@ func (service *logNode) startCore(catchUpReader consensus.BatchReader) error {
 	_, _ = cryptorand.Read(seed[:])
 	service.core, err = consensus.New(consensus.Config{
 		Self: runtime.Self.ID, PrivateKey: runtime.PrivateKey, Membership: runtime.InitialMembership, Predecessors: predecessors,
-		Log: service.store, CatchUpReader: catchUpReader, HardState: hardState, HighWaterMark: service.marks.load(),
+		Log: &service.stages, CatchUpReader: catchUpReader, HardState: hardState, HighWaterMark: service.marks.load(),
 		Environment: service, Random: rand.New(rand.NewChaCha8(seed)), Logger: runtime.Logger,
 	})
 	if err != nil {
@@ -188,8 +190,8 @@ func (service *logNode) update(input func(*consensus.Node)) {
 		service.timerDeadline = deadline
 		service.timer.Reset(deadline - now)
 	}
-	service.stages.observeHeights(service.store.Height(), service.store.CheckpointHeight())
 	status := service.core.Status()
+	service.stages.isLeader = status.Leader == service.runtime.Self.ID
 	service.overloadCount.Store(service.core.GetOverloadCount())
 	if status.IsRecovering || status.Leader == 0 {
 		service.awaitedVoters.Store(new(service.core.ListAwaitedVoters()))

@@ -97,7 +97,7 @@ func (r *replica) answerCommits(batch *proof.Batch, commits []*pendingCommit) {
 		})
 	}
 	r.siblings.Hold(batch.Header.Height, len(commits), func() {
-		r.runtime.CommitTrace.Observe(committrace.Siblings, time.Since(appliedTime))
+		r.runtime.CommitTrace.Observe(committrace.Siblings, time.Since(appliedTime), len(commits))
 		finishStep()
 	})
 }

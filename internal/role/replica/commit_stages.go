@@ -13,11 +13,11 @@ func (r *replica) observeCommitStages(batch *proof.Batch, appliedTime time.Time)
 	if !found {
 		return
 	}
-	trace, replayDuration := r.runtime.CommitTrace, appliedTime.Sub(arrivalTime)
-	trace.Observe(committrace.Replay, replayDuration)
+	trace, now, wallClock := r.runtime.CommitTrace, time.Now(), r.runtime.Now()
 	for index := range batch.Submissions {
 		if submission := &batch.Submissions[index]; submission.Node == r.runtime.Self.ID && len(submission.Transactions) > 0 {
-			trace.Observe(committrace.Order, max(0, r.runtime.Now().Sub(submission.SignedTime.Time())-replayDuration))
+			trace.ObserveOrder(&batch.Header, now.Add(submission.SignedTime.Time().Sub(wallClock)), arrivalTime, len(submission.Transactions))
+			trace.Observe(committrace.Replay, appliedTime.Sub(arrivalTime), len(submission.Transactions))
 		}
 	}
 }

@@ -38,8 +38,9 @@ type submitter struct {
 	tracker *submit.Tracker[commitWaiter]
 	// plannedSendTime is when run wakes by itself, or zero if it does not.
 	plannedSendTime time.Time
-	// queuedSince is when the oldest transaction of the next submission was queued, or zero if none is.
-	queuedSince time.Time
+	// totalQueueTime sums the waits of the transactions since the last submission, up to lastUpdateTime.
+	totalQueueTime time.Duration
+	lastUpdateTime time.Time
 	// activeNodes have submitted since periodStart; activeNodeCount is the count of the period before.
 	activeNodes     map[proof.NodeID]struct{}
 	activeNodeCount int
@@ -82,18 +83,20 @@ func (s *submitter) observeAccepted(sequence uint64) (accepted []*pendingCommit)
 func (s *submitter) updateTracker(update func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.addQueueTime(time.Now())
 	update()
-	if !s.tracker.HasQueuedTransactions() {
-		s.queuedSince = time.Time{}
-	} else if s.queuedSince.IsZero() {
-		s.queuedSince = time.Now()
-	}
 	if sendTime, isDue := s.tracker.GetSendTime(); isDue && (s.plannedSendTime.IsZero() || sendTime.Before(s.plannedSendTime)) {
 		select {
 		case s.wake <- struct{}{}:
 		default:
 		}
 	}
+}
+
+// addQueueTime requires the mutex, and precedes each change of the queue.
+func (s *submitter) addQueueTime(now time.Time) {
+	s.totalQueueTime += time.Duration(s.tracker.GetQueueLength()) * now.Sub(s.lastUpdateTime)
+	s.lastUpdateTime = now
 }
 
 // shareBudget paces the node so that all active nodes together stay within the network's budget.
@@ -159,10 +162,11 @@ func (s *submitter) sendIfDue() (time.Duration, bool) {
 			s.mutex.Unlock()
 			return sendTime.Sub(now), true
 		}
+		s.addQueueTime(time.Now())
 		submission := s.tracker.TakeSubmission(now, membership.Limits)
-		if !s.queuedSince.IsZero() {
-			s.runtime.CommitTrace.Observe(committrace.Queue, time.Since(s.queuedSince))
-			s.queuedSince = time.Time{}
+		if count := len(submission.Transactions); count > 0 {
+			s.runtime.CommitTrace.Observe(committrace.Queue, s.totalQueueTime/time.Duration(count), count)
+			s.totalQueueTime = 0
 		}
 		s.mutex.Unlock()
 

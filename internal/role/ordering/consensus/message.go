@@ -131,6 +131,9 @@ type RaftMessage struct {
 	batchList
 }
 
+// GetCheckpoint returns the checkpoint that message announces, or nil.
+func (message *RaftMessage) GetCheckpoint() *proof.Checkpoint { return message.checkpoint }
+
 // headSignature is the sender's signature over the log head at height, in the term of its message.
 type headSignature struct {
 	height    proof.Height

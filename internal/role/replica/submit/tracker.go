@@ -107,6 +107,9 @@ func (tracker *Tracker[Waiter]) IsRegistered() bool {
 // PendingCount returns the number of transactions that are queued or sent.
 func (tracker *Tracker[Waiter]) PendingCount() int { return tracker.pendingCount }
 
+// GetQueueLength returns the number of transactions that wait for a submission. It may include canceled ones.
+func (tracker *Tracker[Waiter]) GetQueueLength() int { return len(tracker.queue) }
+
 // HasQueuedTransactions reports whether the next submission would carry transactions.
 func (tracker *Tracker[Waiter]) HasQueuedTransactions() bool {
 	return tracker.IsRegistered() && len(tracker.queue) > 0
