@@ -3,9 +3,9 @@ package replay
 import (
 	"fmt"
 
-	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )

@@ -1,8 +1,8 @@
 package replay_test
 
 import (
-	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 

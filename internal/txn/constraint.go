@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 

@@ -1,9 +1,9 @@
 package txn
 
 import (
-	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/format/expr"
+	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )

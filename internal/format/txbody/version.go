@@ -1,7 +1,7 @@
 package txbody
 
 import (
-	"github.com/vinterhall/vinterdb/internal/format/expr"
+	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 

@@ -6,11 +6,11 @@ import (
 	"errors"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
-	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )

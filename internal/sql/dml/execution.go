@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
 	"github.com/vinterhall/vinterdb/internal/sql/explain"
+	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 

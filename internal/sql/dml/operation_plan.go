@@ -4,11 +4,11 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
-	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/sql/lower"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 

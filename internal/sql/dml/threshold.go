@@ -3,9 +3,9 @@ package dml
 import (
 	"slices"
 
-	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 

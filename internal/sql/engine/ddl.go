@@ -10,7 +10,6 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
-	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
@@ -25,6 +24,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 

@@ -3,7 +3,7 @@ package scalar
 import (
 	"math"
 
-	"github.com/vinterhall/vinterdb/internal/format/expr"
+	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"strings"
 
-	"github.com/vinterhall/vinterdb/internal/format/expr"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/jsondoc"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
