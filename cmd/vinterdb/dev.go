@@ -44,6 +44,7 @@ func newDevCommand() *cobra.Command {
 	addTopologyFlag(&options.LogNodeCount, "log-nodes", defaults.LogNodeCount, "number of log nodes")
 	addTopologyFlag(&options.BasePort, "base-port", defaults.BasePort, "first of at most 1,000 consecutive ports")
 	flags.DurationVar(&options.RoundTrip, "round-trip", 0, "round-trip time to add between each party and the log, and between parties")
+	links := flags.StringArray("link", nil, "give a party its own link, such as party2,round-trip=200ms,mbit=20,loss-percent=1,dip=5s,dip-interval=30s,dip-mbit=1; repeatable")
 	flags.IntVar(&options.CoresPerPartyNode, "cores-per-node", 0, "pin each replica node and verifier to this many cores of its own, the highest-numbered ones")
 	flags.IntVar(&options.CacheMiB, "cache-mib", 0, "set storage.cache_mib of every node")
 	flags.Var(&options.HistoryRetention, "history-retention", "set storage.history_retention of every node: a duration, or all")
@@ -55,6 +56,16 @@ func newDevCommand() *cobra.Command {
 			} else if *value < 1 {
 				return fmt.Errorf("--%s=%d, expected at least 1", name, *value)
 			}
+		}
+		options.PartyLinks = map[string]cluster.Link{}
+		for _, text := range *links {
+			party, link, err := cluster.ParsePartyLink(text)
+			if err != nil {
+				return fmt.Errorf("--link=%s: %w", text, err)
+			} else if _, isRepeated := options.PartyLinks[party]; isRepeated {
+				return fmt.Errorf("--link names %s twice; join its settings with commas", party)
+			}
+			options.PartyLinks[party] = link
 		}
 		options.DataDirectory = *dataDirectory
 		options.Binary, err = os.Executable()

@@ -32,6 +32,8 @@ type Options struct {
 	UseProxies bool
 	// RoundTrip is added between each party and the log, and between parties.
 	RoundTrip time.Duration
+	// PartyLinks gives the parties with these names their own link to all other nodes.
+	PartyLinks map[string]Link
 	// CoresPerPartyNode pins each replica node and verifier to its own cores, if it is not 0.
 	CoresPerPartyNode int
 	// CacheMiB sets storage.cache_mib of every node, if it is not 0.
@@ -131,41 +133,6 @@ func assignCPUs(plans []nodePlan, coresPerNode int) (map[string][]int, error) {
 	return cpusByNode, nil
 }
 
-// startProxies returns, by node name, the addresses at which that node dials its proxied peers.
-func (c *Cluster) startProxies(plans []nodePlan) (map[string]map[string]string, error) {
-	peerAddresses := map[string]map[string]string{}
-	for _, source := range plans {
-		peerAddresses[source.Name] = map[string]string{}
-	}
-	if c.options.UseProxies {
-		c.Network = c.proxies
-	}
-	for _, target := range plans {
-		// Without partitions, all remote peers of a node can share one proxy, within the port range.
-		const remotePeers = "*"
-		if !c.options.UseProxies && c.options.RoundTrip > 0 {
-			c.proxies.SetRoundTrip([]string{remotePeers}, []string{target.Name}, c.options.RoundTrip)
-			if _, err := c.proxies.addProxy(route{remotePeers, target.Name}, target.proxyAddress, target.Address); err != nil {
-				return nil, err
-			}
-		}
-		for _, source := range plans {
-			if source.Party != target.Party && c.options.RoundTrip > 0 {
-				c.proxies.SetRoundTrip([]string{source.Name}, []string{target.Name}, c.options.RoundTrip)
-				peerAddresses[source.Name][target.Name] = target.proxyAddress
-			}
-			if c.options.UseProxies && source.ID != target.ID {
-				address, err := c.proxies.addProxy(route{source.Name, target.Name}, "127.0.0.1:0", target.Address)
-				if err != nil {
-					return nil, err
-				}
-				peerAddresses[source.Name][target.Name] = address
-			}
-		}
-	}
-	return peerAddresses, nil
-}
-
 // Start starts every node that is not running, waits until all are ready, and writes cluster.json.
 func (c *Cluster) Start(ctx context.Context) error {
 	for _, member := range c.Nodes {
@@ -179,6 +146,7 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := c.WaitUntilReady(ctx, ListNames(c.Nodes)...); err != nil {
 		return err
 	}
+	c.startDips()
 	manifest := c.Manifest
 	manifest.Nodes = slices.Clone(c.Nodes)
 	for index, member := range manifest.Nodes {

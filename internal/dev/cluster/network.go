@@ -21,7 +21,7 @@ type route struct{ source, destination string }
 
 func (r route) reverse() route { return route{r.destination, r.source} }
 
-// Network is a set of TCP proxies that delay or block the traffic between nodes.
+// Network is a set of TCP proxies that delay, limit or block the traffic between nodes.
 //
 // A blocked route holds its bytes and its end of stream, and delivers them when it heals, as TCP
 // retransmission does. Neither side gets an error, so nodes must detect a partition by timeout.
@@ -34,11 +34,13 @@ type Network struct {
 	// blocked maps each blocked route to a channel that is closed when it heals.
 	blocked map[route]chan struct{}
 	delays  map[route]time.Duration
+	// links has the link of each node that has one.
+	links map[string]*sharedLink
 }
 
 func newNetwork() *Network {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Network{ctx: ctx, cancel: cancel, blocked: map[route]chan struct{}{}, delays: map[route]time.Duration{}}
+	return &Network{ctx: ctx, cancel: cancel, blocked: map[route]chan struct{}{}, delays: map[route]time.Duration{}, links: map[string]*sharedLink{}}
 }
 
 func (n *Network) close() {
@@ -164,9 +166,8 @@ func (n *Network) forwardBytes(r route, source, destination net.Conn) {
 		buffer := make([]byte, 2048)
 		for {
 			size, err := source.Read(buffer)
-			delay, _ := n.getConditions(r)
 			// The last chunk may be empty: it delays the end of the stream.
-			queue <- chunk{bytes.Clone(buffer[:size]), time.Now().Add(delay)}
+			queue <- chunk{bytes.Clone(buffer[:size]), time.Now().Add(n.drawDelay(r, size))}
 			if err != nil {
 				return
 			}
@@ -175,12 +176,43 @@ func (n *Network) forwardBytes(r route, source, destination net.Conn) {
 			}
 		}
 	}()
+	var err error
 	for next := range queue {
-		time.Sleep(time.Until(next.deliveryTime))
-		if n.waitUntilOpen(n.ctx, r) {
-			// The opposite direction notices a failed destination and closes source.
-			_, _ = destination.Write(next.data)
+		// The opposite direction notices a failed destination and closes source.
+		if err == nil {
+			time.Sleep(time.Until(next.deliveryTime))
+			err = n.deliverBytes(r, next.data, destination)
 		}
 	}
 	destination.Close()
+}
+
+// drawDelay returns the time that byteCount bytes take on r, without the wait for a limited link.
+func (n *Network) drawDelay(r route, byteCount int) time.Duration {
+	delay, _ := n.getConditions(r)
+	retransmissionCount := 0
+	for _, direction := range n.listLinkDirections(r) {
+		link := direction.getLink()
+		delay += link.RoundTrip / 2
+		retransmissionCount += link.drawRetransmissionCount(byteCount)
+	}
+	return delay + 2*delay*time.Duration(retransmissionCount)
+}
+
+// deliverBytes writes data to destination as fast as the partitions and links of r allow.
+func (n *Network) deliverBytes(r route, data []byte, destination net.Conn) error {
+	for directions := n.listLinkDirections(r); n.waitUntilOpen(n.ctx, r); {
+		size := len(data)
+		if len(directions) > 0 {
+			size = min(size, linkChunkBytes)
+		}
+		for _, direction := range directions {
+			direction.waitForBytes(n.ctx, size)
+		}
+		if _, err := destination.Write(data[:size]); err != nil || size == len(data) {
+			return err
+		}
+		data = data[size:]
+	}
+	return n.ctx.Err()
 }

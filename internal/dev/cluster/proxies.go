@@ -1,0 +1,78 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+// remotePeers is the source of the routes of all nodes whose party has no link of its own.
+const remotePeers = "*"
+
+// startProxies returns, by node name, the addresses at which that node dials its proxied peers.
+func (c *Cluster) startProxies(plans []nodePlan) (map[string]map[string]string, error) {
+	nodesByParty := map[string][]string{}
+	peerAddresses := map[string]map[string]string{}
+	for _, plan := range plans {
+		nodesByParty[plan.partyName] = append(nodesByParty[plan.partyName], plan.Name)
+		peerAddresses[plan.Name] = map[string]string{}
+	}
+	for _, party := range slices.Sorted(maps.Keys(c.options.PartyLinks)) {
+		link := c.options.PartyLinks[party]
+		if party == "" || nodesByParty[party] == nil {
+			return nil, fmt.Errorf("link of party=%q, expected party1 to party%d", party, c.Topology.PartyCount)
+		} else if err := link.validate(); err != nil {
+			return nil, fmt.Errorf("link of %s: %w", party, err)
+		}
+		link.DipDuration = 0 // Start sets the link again once the network is ready.
+		c.proxies.SetLink(nodesByParty[party], link)
+	}
+	if c.options.UseProxies {
+		c.Network = c.proxies
+	}
+	addresses, sparePort := map[route]string{}, c.Topology.BasePort+c.Topology.CountPorts()
+	for _, target := range plans {
+		for _, source := range plans {
+			_, hasSourceLink := c.options.PartyLinks[source.partyName]
+			_, hasTargetLink := c.options.PartyLinks[target.partyName]
+			isRemote := source.Party != target.Party
+			// Without partitions, nodes with the same conditions share a proxy, within the port range.
+			proxied, listenAddress := route{remotePeers, target.Name}, target.proxyAddress
+			switch {
+			case c.options.UseProxies && source.ID != target.ID:
+				proxied.source, listenAddress = source.Name, "127.0.0.1:0"
+			case !isRemote || c.options.RoundTrip == 0 && !hasSourceLink && !hasTargetLink:
+				continue
+			case hasSourceLink:
+				proxied.source, listenAddress = nodesByParty[source.partyName][0], fmt.Sprint("127.0.0.1:", sparePort)
+				if addresses[proxied] == "" {
+					if sparePort++; sparePort > c.Topology.BasePort+PortRangeSize {
+						return nil, fmt.Errorf("%v with %d links needs over %d ports", c.Topology, len(c.options.PartyLinks), PortRangeSize)
+					}
+				}
+			}
+			if addresses[proxied] == "" {
+				var roundTrip time.Duration
+				if isRemote {
+					roundTrip = c.options.RoundTrip
+				}
+				c.proxies.SetRoundTrip([]string{proxied.source}, []string{target.Name}, roundTrip)
+				address, err := c.proxies.addProxy(proxied, listenAddress, target.Address)
+				if err != nil {
+					return nil, err
+				}
+				addresses[proxied] = address
+			}
+			peerAddresses[source.Name][target.Name] = addresses[proxied]
+		}
+	}
+	return peerAddresses, nil
+}
+
+// startDips starts the schedule of each party's link.
+func (c *Cluster) startDips() {
+	for party, link := range c.options.PartyLinks {
+		c.proxies.SetLink(ListNames(c.ListPartyNodes(party)), link)
+	}
+}
