@@ -13,6 +13,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
@@ -78,11 +79,15 @@ func NewServer(config Config) (*Server, error) {
 
 // Serve accepts connections until ctx ends, and returns nil once all are closed.
 func (server *Server) Serve(ctx context.Context) error {
-	dispatcher, err := dispatch.NewDispatcher()
-	if err != nil {
-		return errors.Join(err, server.config.Listener.Close())
+	// Without descriptors to watch, each connection keeps its own goroutine.
+	var dispatcher *dispatch.Dispatcher
+	if _, hasDescriptor := server.config.Listener.(syscall.Conn); hasDescriptor {
+		var err error
+		if dispatcher, err = dispatch.NewDispatcher(); err != nil {
+			return errors.Join(err, server.config.Listener.Close())
+		}
+		defer dispatcher.Close()
 	}
-	defer dispatcher.Close()
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)

@@ -33,7 +33,8 @@ func startNodeInProcess(t *testing.T, member cluster.Node, fileSystem vfs.FS) <-
 	result := make(chan error, 1)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
-	running.Go(func() { result <- node.RunWithConfig(t.Context(), config, fileSystem, logger, member.Role, runRole) })
+	config.Machine.FS = fileSystem
+	running.Go(func() { result <- node.RunWithConfig(t.Context(), config, logger, member.Role, runRole) })
 	return result
 }
 

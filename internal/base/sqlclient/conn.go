@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/go-sql-driver/mysql"
+
+	"github.com/vinterhall/vinterdb/internal/base/tcp"
 )
 
 const defaultConnectTimeout = 10 * time.Second
@@ -30,6 +32,15 @@ type Options struct {
 	CloseWithContext bool
 	// WrapSocket, if set, replaces the socket that the driver uses.
 	WrapSocket func(net.Conn) net.Conn
+	// Sockets, if set, replaces the operating system's.
+	Sockets tcp.Stack
+}
+
+func (options Options) dialSocket(ctx context.Context, network, address string) (net.Conn, error) {
+	if options.Sockets != nil {
+		return options.Sockets.Dial(ctx, address)
+	}
+	return new(net.Dialer).DialContext(ctx, network, address)
 }
 
 // The driver's methods without a context avoid one copy of the arguments per statement.
@@ -68,7 +79,7 @@ func Dial(ctx context.Context, dsn string, options Options) (*Conn, error) {
 	config.Logger = &mysql.NopLogger{}
 	conn := &Conn{options: options, statements: map[string]driverStatement{}}
 	config.DialFunc = func(dialContext context.Context, network, address string) (net.Conn, error) {
-		socket, err := new(net.Dialer).DialContext(dialContext, network, address)
+		socket, err := options.dialSocket(dialContext, network, address)
 		if err == nil && options.CloseWithContext {
 			conn.stopContextWatch = context.AfterFunc(ctx, func() { socket.Close() })
 		}

@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/tcp"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
@@ -52,6 +53,8 @@ type Node struct {
 	DSN           string     `json:"dsn,omitempty"`
 	ConfigFile    string     `json:"config_file"`
 	LogFile       string     `json:"log_file"`
+	// Sockets is set only for a simulated node.
+	Sockets tcp.Stack `json:"-"`
 }
 
 // LoadManifest reads cluster.json from dataDirectory. A relative genesis path starts at dataDirectory.
@@ -116,11 +119,16 @@ func (m *Manifest) FindNode(name string) (Node, error) {
 	return m.Nodes[index], nil
 }
 
+// GetAPIOptions returns the options of the operator's HTTP client.
+func (n Node) GetAPIOptions() apiclient.Options {
+	return apiclient.Options{URL: n.HTTPURL, Token: n.Token, CAFile: n.CAFile, Sockets: n.Sockets}
+}
+
 // Get returns the body of an authenticated GET request for path.
 func (n Node) Get(ctx context.Context, path string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	client, err := apiclient.New(apiclient.Options{URL: n.HTTPURL, Token: n.Token, CAFile: n.CAFile})
+	client, err := apiclient.New(n.GetAPIOptions())
 	if err != nil {
 		return nil, err
 	}

@@ -52,21 +52,28 @@ type Service struct {
 // It continues the longest of their ledgers and leaves their disks as they are. The first node acts as
 // the leader. The caller must call Close.
 func Start(ctx context.Context, configFiles []string) (*Service, error) {
-	if len(configFiles) == 0 {
-		return nil, errors.New("configFiles is empty")
-	}
-	service := &Service{logger: slog.New(slog.DiscardHandler), routes: map[string]*Branch{}, connections: map[*transport.Conn]*Branch{}}
 	configs := make([]nodeconfig.Config, len(configFiles))
 	for index, path := range configFiles {
-		config, err := nodeconfig.Load(path)
-		if err != nil {
+		var err error
+		if configs[index], err = nodeconfig.Load(path); err != nil {
 			return nil, err
 		}
+	}
+	return StartWithConfigs(ctx, configs)
+}
+
+// StartWithConfigs is Start with loaded configurations.
+func StartWithConfigs(ctx context.Context, configs []nodeconfig.Config) (*Service, error) {
+	if len(configs) == 0 {
+		return nil, errors.New("configs is empty")
+	}
+	service := &Service{logger: slog.New(slog.DiscardHandler), routes: map[string]*Branch{}, connections: map[*transport.Conn]*Branch{}}
+	for _, config := range configs {
 		identity, err := nodeconfig.LoadIdentity(config)
 		if err != nil {
 			return nil, err
 		}
-		configs[index], service.identities = config, append(service.identities, identity)
+		service.identities = append(service.identities, identity)
 	}
 	if err := service.loadMainBranch(configs); err != nil {
 		return nil, err
@@ -77,7 +84,8 @@ func Start(ctx context.Context, configFiles []string) (*Service, error) {
 	for index, config := range configs {
 		listening := make(chan struct{})
 		service.group.Go(func() error {
-			return node.RunWithConfig(ctx, config, vfs.NewMem(), service.logger, proof.RoleLog, func(ctx context.Context, runtime *node.Runtime) error {
+			config.Machine.FS = vfs.NewMem()
+			return node.RunWithConfig(ctx, config, service.logger, proof.RoleLog, func(ctx context.Context, runtime *node.Runtime) error {
 				service.registerHandlers(runtime, index == 0)
 				close(listening)
 				<-ctx.Done()

@@ -9,12 +9,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
 	"strings"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/tcp"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 )
@@ -30,6 +32,8 @@ type Options struct {
 	URL, Token string
 	// CAFile optionally holds PEM certificates that replace the system's certificate authorities.
 	CAFile string
+	// Sockets, if set, replaces the operating system's sockets and its proxy settings.
+	Sockets tcp.Stack
 }
 
 // Client is safe for concurrent use. It follows no redirect and keeps no idle connection.
@@ -62,6 +66,12 @@ func New(options Options) (*Client, error) {
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.DisableKeepAlives = true
+	if options.Sockets != nil {
+		transport.Proxy = nil
+		transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+			return options.Sockets.Dial(ctx, address)
+		}
+	}
 	if options.CAFile != "" {
 		transport.TLSClientConfig, err = LoadTLSConfig(options.CAFile)
 		if err != nil {

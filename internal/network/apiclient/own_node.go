@@ -47,13 +47,13 @@ func newOwnNodeClient(config nodeconfig.Config) (*Client, error) {
 		host = "localhost"
 	}
 	if config.TLS == (nodeconfig.TLSConfig{}) {
-		return New(Options{URL: "http://" + net.JoinHostPort(host, port), Token: token})
+		return New(Options{URL: "http://" + net.JoinHostPort(host, port), Token: token, Sockets: config.Machine.Sockets})
 	}
 	expected, err := tls.LoadX509KeyPair(config.TLS.CertificateFile, config.TLS.KeyFile)
 	if err != nil {
 		return nil, err
 	}
-	client, err := New(Options{URL: "https://" + net.JoinHostPort(host, port), Token: token})
+	client, err := New(Options{URL: "https://" + net.JoinHostPort(host, port), Token: token, Sockets: config.Machine.Sockets})
 	if err != nil {
 		return nil, err
 	}

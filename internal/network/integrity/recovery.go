@@ -290,7 +290,7 @@ func readRecoveryFile(fileSystem vfs.FS, path string, trust *proof.Trust) (*veri
 }
 
 // HasAcceptedRecovery reports whether the node with dataDirectory follows the recovery that has proposalHash.
-func HasAcceptedRecovery(dataDirectory string, trust *proof.Trust, proposalHash proof.Hash) (bool, error) {
-	stored, err := readRecoveryFile(vfs.Default, filepath.Join(dataDirectory, recoveryFileName), trust)
+func HasAcceptedRecovery(fileSystem vfs.FS, dataDirectory string, trust *proof.Trust, proposalHash proof.Hash) (bool, error) {
+	stored, err := readRecoveryFile(fileSystem, filepath.Join(dataDirectory, recoveryFileName), trust)
 	return stored != nil && stored.membership.HasQuorumHash(proposalHash), err
 }

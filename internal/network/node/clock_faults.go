@@ -11,6 +11,11 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 )
 
+func newMachine(config nodeconfig.Config) (nodeconfig.Machine, error) {
+	fileSystem, err := newFileSystem(config)
+	return nodeconfig.Machine{FS: fileSystem, ReadWallClock: newClock(config)}, err
+}
+
 // newClock returns a wall clock shifted by the duration (such as "-90s") in the file
 // DATA_DIR.clock-offset, which fault tests rewrite while the node runs.
 func newClock(config nodeconfig.Config) func() time.Time {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"strconv"
 	"sync/atomic"
@@ -23,6 +22,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/base/secretfile"
+	"github.com/vinterhall/vinterdb/internal/base/tcp"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/committrace"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
@@ -81,11 +81,11 @@ func Run(ctx context.Context, configPath string, logOutput io.Writer, role proof
 	if err := budget.ConfigureHeap(config.Storage.CacheMiB); err != nil {
 		logger.Info("the heap uses no huge pages", "error", err)
 	}
-	fileSystem, err := newFileSystem(config)
+	config.Machine, err = newMachine(config)
 	if err != nil {
 		return err
 	}
-	return explainReadOnlyPath(RunWithConfig(ctx, config, fileSystem, logger, role, runRole))
+	return explainReadOnlyPath(RunWithConfig(ctx, config, logger, role, runRole))
 }
 
 // explainReadOnlyPath adds the remedy to the error that a systemd unit's ProtectSystem setting causes.
@@ -96,15 +96,15 @@ func explainReadOnlyPath(err error) error {
 	return err
 }
 
-// RunWithConfig is Run with a loaded configuration, a file system for the data directory and a logger.
-func RunWithConfig(ctx context.Context, config nodeconfig.Config, fs vfs.FS, logger *slog.Logger, role proof.Role, runRole RoleFunc) error {
-	lock, err := LockDirectory(fs, config.DataDirectory)
+// RunWithConfig is Run with a loaded configuration and a logger. It changes no setting of the process.
+func RunWithConfig(ctx context.Context, config nodeconfig.Config, logger *slog.Logger, role proof.Role, runRole RoleFunc) error {
+	lock, err := LockDirectory(config.Machine.GetFS(), config.DataDirectory)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
 	for {
-		runtime, err := newRuntime(config, fs, logger)
+		runtime, err := newRuntime(config, logger)
 		if err != nil {
 			return err
 		}
@@ -134,14 +134,18 @@ func LockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
 	return lock, nil
 }
 
-func newRuntime(config nodeconfig.Config, fs vfs.FS, logger *slog.Logger) (*Runtime, error) {
+func newRuntime(config nodeconfig.Config, logger *slog.Logger) (*Runtime, error) {
 	identity, err := nodeconfig.LoadIdentity(config)
 	if err != nil {
 		return nil, err
 	}
+	fs := config.Machine.GetFS()
 	runtime := &Runtime{
-		Identity: identity, Config: config, FS: fs, Now: newClock(config),
+		Identity: identity, Config: config, FS: fs, Now: config.Machine.ReadWallClock,
 		Logger: logger.With("node", identity.Self.Name), Metrics: prometheus.NewRegistry(), mux: http.NewServeMux(),
+	}
+	if runtime.Now == nil {
+		runtime.Now = time.Now
 	}
 	if err := runtime.loadSecrets(); err != nil {
 		return nil, err
@@ -207,12 +211,12 @@ func (runtime *Runtime) serve(ctx context.Context, runRole RoleFunc) error {
 	if peerAddress == "" {
 		peerAddress = runtime.Self.Address
 	}
-	peerListener, err := net.Listen("tcp", peerAddress)
+	peerListener, err := tcp.Listen(runtime.Config.Machine.Sockets, peerAddress)
 	if err != nil {
 		return err
 	}
 	defer peerListener.Close()
-	httpListener, err := net.Listen("tcp", runtime.Config.HTTP.Listen)
+	httpListener, err := tcp.Listen(runtime.Config.Machine.Sockets, runtime.Config.HTTP.Listen)
 	if err != nil {
 		return err
 	}

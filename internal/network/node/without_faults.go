@@ -2,14 +2,6 @@
 
 package node
 
-import (
-	"time"
+import "github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
-)
-
-func newClock(nodeconfig.Config) func() time.Time { return time.Now }
-
-func newFileSystem(nodeconfig.Config) (vfs.FS, error) { return vfs.Default, nil }
+func newMachine(nodeconfig.Config) (nodeconfig.Machine, error) { return nodeconfig.Machine{}, nil }

@@ -46,6 +46,8 @@ type Config struct {
 	SQL     SQLConfig     `toml:"sql,omitempty"`
 	TLS     TLSConfig     `toml:"tls,omitempty"`
 	Storage StorageConfig `toml:"storage,omitempty"`
+
+	Machine Machine `toml:"-"`
 }
 
 // HTTPConfig configures the status, metrics, audit and console server.

@@ -186,7 +186,8 @@ func EmbedMembership(keyPath, membershipPath string, retiredKeys ...ed25519.Priv
 // NewEndpoint returns an endpoint that connects as this node. logger may be nil.
 func (identity *Identity) NewEndpoint(config Config, logger *slog.Logger) (*transport.Endpoint, error) {
 	return transport.NewEndpoint(transport.Options{
-		PrivateKey: identity.PrivateKey, Membership: identity.InitialMembership, PeerAddresses: config.PeerAddresses, Logger: logger,
+		PrivateKey: identity.PrivateKey, Membership: identity.InitialMembership, PeerAddresses: config.PeerAddresses,
+		Sockets: config.Machine.Sockets, Logger: logger,
 	})
 }
 

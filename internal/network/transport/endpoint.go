@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/descriptors"
+	"github.com/vinterhall/vinterdb/internal/base/tcp"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
@@ -46,14 +47,16 @@ type Options struct {
 	Membership *proof.Membership
 	// PeerAddresses maps node names to addresses that replace those in the membership.
 	PeerAddresses map[string]string
-	// Logger may be nil.
-	Logger *slog.Logger
+	// Sockets and Logger may be nil.
+	Sockets tcp.Stack
+	Logger  *slog.Logger
 }
 
 // Endpoint is one node's side of all its peer connections. It is safe for concurrent use.
 type Endpoint struct {
 	tlsConfig     *tls.Config
 	peerAddresses map[string]string
+	sockets       tcp.Stack
 	logger        *slog.Logger
 	membership    atomic.Pointer[proof.Membership] // written under mutex
 	extraPeers    atomic.Pointer[[]proof.Node]     // written under mutex
@@ -79,6 +82,7 @@ type serviceKey struct {
 func NewEndpoint(options Options) (*Endpoint, error) {
 	endpoint := &Endpoint{
 		peerAddresses: options.PeerAddresses,
+		sockets:       options.Sockets,
 		logger:        options.Logger,
 		handlers:      map[serviceKey]Handler{},
 		openSessions:  openSessionLimiter{countsBySource: map[string]int{}},
@@ -283,7 +287,9 @@ func (endpoint *Endpoint) connectSocket(ctx context.Context, peer proof.Node) (n
 	if override, found := endpoint.peerAddresses[peer.Name]; found {
 		address = override
 	}
-	socket, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", address)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket, err := tcp.Dial(ctx, endpoint.sockets, address)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", peer.Name, err)
 	}

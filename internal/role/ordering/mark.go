@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
 	"github.com/vinterhall/vinterdb/proof"
@@ -28,42 +30,49 @@ var markFormat = durable.Format{Name: "vinterdb high-water mark", Version: 1}
 // markStore keeps a node's consensus.HighWaterMark in a memory-backed file. Without such storage it keeps
 // nothing, and every start goes through recovery. It is not safe for concurrent use.
 type markStore struct {
+	fileSystem vfs.FS
 	// path is empty if no mark is kept.
 	path   string
-	file   *os.File
+	file   vfs.File
 	logger *slog.Logger
 }
 
-// openMarkStore also removes the expired marks of all nodes.
-func openMarkStore(root string, networkID proof.Hash, self proof.NodeID, logger *slog.Logger) *markStore {
+// openMarkStore also removes the expired marks of all nodes. A nil fileSystem selects the operating system's.
+func openMarkStore(fileSystem vfs.FS, root string, networkID proof.Hash, self proof.NodeID, logger *slog.Logger) *markStore {
 	directory := getMarkDirectory(root)
-	err := prepareMemoryBackedDirectory(directory)
+	var err error
+	if fileSystem == nil {
+		fileSystem, err = vfs.Default, prepareMemoryBackedDirectory(directory)
+	} else {
+		err = fileSystem.MkdirAll(directory, 0o700)
+	}
 	if err == nil {
-		err = removeExpiredMarks(directory)
+		err = removeExpiredMarks(fileSystem, directory)
 	}
 	if err != nil {
 		logger.Warn("no memory-backed storage: after a process crash this node must recover from its peers", "error", err)
 		return &markStore{}
 	}
-	return &markStore{path: filepath.Join(directory, fmt.Sprintf("%s-%d.mark", networkID, self)), logger: logger}
+	return &markStore{fileSystem: fileSystem, path: filepath.Join(directory, fmt.Sprintf("%s-%d.mark", networkID, self)), logger: logger}
 }
 
 func getMarkDirectory(root string) string {
 	return filepath.Join(root, fmt.Sprintf("vinterdb-%d", os.Getuid()))
 }
 
-func removeExpiredMarks(directory string) error {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		if info, statErr := entry.Info(); statErr == nil && filepath.Ext(entry.Name()) == ".mark" && time.Since(info.ModTime()).Abs() > markLifetime {
-			err = errors.Join(err, removeIfPresent(filepath.Join(directory, entry.Name())))
+func removeExpiredMarks(fileSystem vfs.FS, directory string) error {
+	names, err := fileSystem.List(directory)
+	for _, name := range names {
+		path := filepath.Join(directory, name)
+		if info, statErr := fileSystem.Stat(path); statErr == nil && filepath.Ext(name) == ".mark" && time.Since(info.ModTime()).Abs() > markLifetime {
+			err = errors.Join(err, removeIfPresent(fileSystem, path))
 		}
 	}
 	return err
 }
 
-func removeIfPresent(path string) error {
-	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+func removeIfPresent(fileSystem vfs.FS, path string) error {
+	if err := fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -71,7 +80,10 @@ func removeIfPresent(path string) error {
 
 // load returns nil if the mark is missing or damaged.
 func (marks *markStore) load() *consensus.HighWaterMark {
-	content, err := os.ReadFile(marks.path)
+	if marks.path == "" {
+		return nil
+	}
+	content, err := durable.ReadFile(marks.fileSystem, marks.path)
 	if err != nil {
 		return nil
 	}
@@ -90,7 +102,7 @@ func (marks *markStore) store(mark consensus.HighWaterMark) (err error) {
 		return nil
 	}
 	if marks.file == nil {
-		marks.file, err = os.OpenFile(marks.path, os.O_WRONLY|os.O_CREATE, 0o600)
+		marks.file, err = marks.fileSystem.OpenReadWrite(marks.path, vfs.WriteCategoryUnspecified)
 	}
 	if err == nil {
 		payload := mark.VoteFloor.Append(mark.Last.Append(appendHardState(make([]byte, 0, 64), mark.HardState)))
@@ -104,15 +116,19 @@ func (marks *markStore) store(mark consensus.HighWaterMark) (err error) {
 	return err
 }
 
-// refresh postpones the expiry. A failure only makes the mark expire early.
-func (marks *markStore) refresh() { _ = os.Chtimes(marks.path, time.Time{}, time.Now()) }
+// refresh postpones the expiry by writing the mark again. A failure only makes the mark expire early.
+func (marks *markStore) refresh() {
+	if mark := marks.load(); mark != nil {
+		_ = marks.store(*mark)
+	}
+}
 
 func (marks *markStore) discard() error {
 	marks.close()
 	if marks.path == "" {
 		return nil
 	}
-	return removeIfPresent(marks.path)
+	return removeIfPresent(marks.fileSystem, marks.path)
 }
 
 func (marks *markStore) close() {

@@ -21,7 +21,7 @@ func TestMarkIsTrustedOnlyIfIntactRecentAndPrivate(t *testing.T) {
 	if err != nil {
 		t.Skip(err)
 	}
-	openMarks := func() *markStore { return openMarkStore(root, proof.Hash{1}, 1, slog.New(slog.DiscardHandler)) }
+	openMarks := func() *markStore { return openMarkStore(nil, root, proof.Hash{1}, 1, slog.New(slog.DiscardHandler)) }
 	expected := consensus.HighWaterMark{HardState: consensus.HardState{Term: 3, Vote: 2}, Last: consensus.EntryID{Term: 3, Height: 1 << 33}}
 	for _, invalidate := range []func(*markStore) error{
 		(*markStore).discard,

@@ -85,7 +85,8 @@ func (network *testNetwork) startNodes(fileSystem vfs.FS, names ...string) {
 		config, _ := network.loadConfig(name)
 		ctx, cancel := context.WithCancel(context.Background())
 		result := make(chan error, 1)
-		go func() { result <- node.RunWithConfig(ctx, config, fileSystem, network.newLogger(), proof.RoleLog, Run) }()
+		config.Machine.FS = fileSystem
+		go func() { result <- node.RunWithConfig(ctx, config, network.newLogger(), proof.RoleLog, Run) }()
 		network.stopFuncs[name] = func() error {
 			cancel()
 			return <-result
@@ -105,7 +106,7 @@ func (network *testNetwork) stopNode(name string) error {
 // discardMark has the effect of a reboot on a stopped node.
 func (network *testNetwork) discardMark(name string) {
 	_, identity := network.loadConfig(name)
-	require.NoError(network.t, openMarkStore(memoryBackedRoot, identity.InitialMembership.NetworkID, identity.Self.ID, network.newLogger()).discard())
+	require.NoError(network.t, openMarkStore(nil, memoryBackedRoot, identity.InitialMembership.NetworkID, identity.Self.ID, network.newLogger()).discard())
 }
 
 func (network *testNetwork) waitForStatus(name string, isExpected func(httpapi.Status) bool) {

@@ -82,7 +82,7 @@ func TestRecoveringNodeServesItsStatusDuringABlockedWrite(t *testing.T) {
 	}}))
 	config, _ := network.loadConfig("log1")
 	result := make(chan error, 1)
-	go func() { result <- node.RunWithConfig(t.Context(), config, vfs.Default, logger, proof.RoleLog, Run) }()
+	go func() { result <- node.RunWithConfig(t.Context(), config, logger, proof.RoleLog, Run) }()
 	t.Cleanup(func() { require.NoError(t, <-result) })
 	network.waitForStatus("log1", func(status httpapi.Status) bool { return strings.HasSuffix(status.Detail, "no answer from log2, log3") })
 	network.startNodes(vfs.Default, "log2", "log3")

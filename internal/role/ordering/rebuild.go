@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
@@ -25,18 +23,19 @@ type OfflineLedger struct {
 
 // OpenOfflineLedger locks the data directory of a node of any role and opens or creates its ledger.
 func OpenOfflineLedger(config nodeconfig.Config, genesis *proof.Genesis) (*OfflineLedger, error) {
-	if err := durable.MakeDirectory(vfs.Default, config.DataDirectory); err != nil {
+	fileSystem := config.Machine.GetFS()
+	if err := durable.MakeDirectory(fileSystem, config.DataDirectory); err != nil {
 		return nil, err
 	}
-	sealed, err := config.NewArchive(vfs.Default)
+	sealed, err := config.NewArchive(fileSystem)
 	if err != nil {
 		return nil, err
 	}
-	lock, err := vfs.Default.Lock(vfs.Default.PathJoin(config.DataDirectory, "LOCK"))
+	lock, err := fileSystem.Lock(fileSystem.PathJoin(config.DataDirectory, "LOCK"))
 	if err != nil {
 		return nil, fmt.Errorf("the node that uses %s must be stopped: %w", config.DataDirectory, err)
 	}
-	store, err := ledger.Open(newLedgerOptions(vfs.Default, config, genesis, sealed))
+	store, err := ledger.Open(newLedgerOptions(fileSystem, config, genesis, sealed))
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
@@ -75,7 +74,7 @@ func RebuildDataDirectory(ctx context.Context, config, source nodeconfig.Config,
 	if err != nil {
 		return err
 	}
-	if _, err := vfs.Default.Stat(vfs.Default.PathJoin(source.DataDirectory, ledgerDirectoryName)); err != nil {
+	if _, err := source.Machine.GetFS().Stat(filepath.Join(source.DataDirectory, ledgerDirectoryName)); err != nil {
 		return fmt.Errorf("%s is not a node's data directory: %w", source.DataDirectory, err)
 	}
 	sourceLedger, err := OpenOfflineLedger(source, genesis)
@@ -91,7 +90,7 @@ func RebuildDataDirectory(ctx context.Context, config, source nodeconfig.Config,
 		return err
 	}
 	if err = Rebuild(ctx, destination.Store, sourceLedger.Store, change, reportProgress); err == nil {
-		err = node.MarkNewDirectory(vfs.Default, config.DataDirectory)
+		err = node.MarkNewDirectory(config.Machine.GetFS(), config.DataDirectory)
 	}
 	return errors.Join(err, destination.Close())
 }

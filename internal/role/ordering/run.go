@@ -73,7 +73,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 			err = closeErr
 		}
 	}()
-	marks := openMarkStore(memoryBackedRoot, runtime.InitialMembership.NetworkID, runtime.Self.ID, runtime.Logger)
+	marks := openMarkStore(runtime.Config.Machine.VolatileFS, memoryBackedRoot, runtime.InitialMembership.NetworkID, runtime.Self.ID, runtime.Logger)
 	defer marks.close()
 	service := &logNode{
 		runtime: runtime, store: store, marks: marks, startTime: time.Now(),

@@ -94,7 +94,7 @@ func TestMajorityWithMarksRestartsWithoutThirdNode(t *testing.T) {
 	party.commit()
 	for _, name := range network.logNames {
 		_, identity := network.loadConfig(name)
-		marks := openMarkStore(memoryBackedRoot, identity.InitialMembership.NetworkID, identity.Self.ID, network.newLogger())
+		marks := openMarkStore(nil, memoryBackedRoot, identity.InitialMembership.NetworkID, identity.Self.ID, network.newLogger())
 		clustertest.WaitUntil(t, func() error {
 			if marks.load() == nil {
 				return errors.New("no mark yet")
@@ -172,7 +172,7 @@ func TestCorruptHardStateStopsNode(t *testing.T) {
 	require.NoError(t, network.stopNode("log1"))
 	config, _ := network.loadConfig("log1")
 	require.NoError(t, os.Truncate(filepath.Join(config.DataDirectory, hardStateFileName), 20))
-	err := node.RunWithConfig(t.Context(), config, vfs.Default, network.newLogger(), proof.RoleLog, Run)
+	err := node.RunWithConfig(t.Context(), config, network.newLogger(), proof.RoleLog, Run)
 	require.ErrorIs(t, err, durable.ErrCorrupt)
 	require.ErrorContains(t, err, hardStateFileName)
 }

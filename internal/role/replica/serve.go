@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/base/secretfile"
+	"github.com/vinterhall/vinterdb/internal/base/tcp"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
 	"github.com/vinterhall/vinterdb/internal/sql"
@@ -61,7 +62,7 @@ func (r *replica) serveSQL(ctx context.Context) error {
 	if err := r.waitUntilServable(ctx); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", config.Listen)
+	listener, err := tcp.Listen(r.runtime.Config.Machine.Sockets, config.Listen)
 	if err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ func (proposal *Proposal) checkRecoveryEffect(ctx context.Context, config nodeco
 	if err != nil {
 		return err
 	}
-	if isAccepted, err := integrity.HasAcceptedRecovery(config.DataDirectory, trust, recovered.GetQuorumHash()); err != nil || isAccepted {
+	if isAccepted, err := integrity.HasAcceptedRecovery(config.Machine.GetFS(), config.DataDirectory, trust, recovered.GetQuorumHash()); err != nil || isAccepted {
 		return err
 	}
 	identity := nodeconfig.Identity{InitialMembership: recovered, PrivateKey: keys[index]}

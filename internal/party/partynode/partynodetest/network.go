@@ -140,10 +140,11 @@ func (network *Network) StartNode(name string, role proof.Role, fileSystem vfs.F
 		config.SQL = nodeconfig.SQLConfig{Listen: network.getAddress(member.ID, sqlListener), AdminUser: "admin", AdminPasswordFile: network.getPath("token")}
 	}
 	ctx, cancel := context.WithCancel(network.t.Context())
+	config.Machine.FS = fileSystem
 	var first, current atomic.Pointer[node.Runtime]
 	var running sync.WaitGroup
 	running.Go(func() {
-		assert.NoError(network.t, node.RunWithConfig(ctx, config, fileSystem, slog.New(slog.DiscardHandler), role, func(ctx context.Context, runtime *node.Runtime) error {
+		assert.NoError(network.t, node.RunWithConfig(ctx, config, slog.New(slog.DiscardHandler), role, func(ctx context.Context, runtime *node.Runtime) error {
 			current.Store(runtime)
 			first.CompareAndSwap(nil, runtime)
 			return run(ctx, runtime)
