@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,6 +24,9 @@ type options struct {
 	dataDirectory   string
 	buildsKeyIndex  bool
 	cpuProfile      string
+
+	readLatency, checkpointDelay time.Duration
+	hasColdRows, isRealTime      bool
 
 	rowCounts        []uint
 	transactionCount int
@@ -52,6 +56,10 @@ func newCommand() *cobra.Command {
 	flags.Int64Var(&options.cacheMiB, "cache-mib", 1024, "size of the state's caches; 0 selects a node's default")
 	flags.BoolVar(&options.buildsKeyIndex, "key-index", false, "act as a verifier: also build the key index, and time proofs")
 	flags.StringVar(&options.cpuProfile, "cpu-profile", "", "write a CPU profile of the last measurement to this file")
+	flags.DurationVar(&options.readLatency, "read-latency", 0, "delay each measured read of the state's files by this long")
+	flags.BoolVar(&options.hasColdRows, "cold-rows", false, "apply --read-latency only to the row versions that precede the warm-up")
+	flags.BoolVar(&options.isRealTime, "real-time", false, "replay each batch at its ledger time, and report the delays")
+	flags.DurationVar(&options.checkpointDelay, "checkpoint-delay", 10*time.Millisecond, "time from a batch's arrival to its checkpoint, for --real-time")
 	flags.UintSliceVar(&options.rowCounts, "rows", []uint{1_000_000}, "ascending row counts at which to measure a generated ledger")
 	flags.IntVar(&options.transactionCount, "transactions", 1_000_000, "generated transactions per measurement; 0 only loads the rows")
 	flags.IntVar(&options.killAfterCount, "kill-after", 0, "finally replay this many more transactions and end with SIGKILL; the next run reports the recovery")
@@ -65,6 +73,7 @@ func newCommand() *cobra.Command {
 	flags.Uint64Var(&options.firstHeight, "from-height", 1, "first measured height of --ledger; earlier batches are replayed unmeasured")
 	command.MarkFlagsRequiredTogether("ledger", "genesis")
 	command.MarkFlagsMutuallyExclusive("ledger", "data-directory")
+	command.MarkFlagsMutuallyExclusive("real-time", "key-index")
 	return command
 }
 

@@ -50,6 +50,14 @@ func TestGeneratedLedgerWithConstraints(t *testing.T) {
 	require.Greater(t, actual.Storage.Versions, actual.Rows+3*actual.Transactions/2, "each transaction also stores its idempotency key")
 }
 
+func TestSlowReadsOfColdRowsDelayBatchesAndChangeNoResult(t *testing.T) {
+	arguments := []string{"--constraints", "--rows", "40000", "--transactions", "1000", "--cache-mib", "1"}
+	actual := runCommand(t, append(arguments, "--real-time", "--checkpoint-delay", "0s", "--cold-rows", "--read-latency", "1ms")...)[0]
+	require.Positive(t, actual.PerTransaction.DelayedReads)
+	require.GreaterOrEqual(t, actual.BatchDelay.Max, int64(1000))
+	require.Equal(t, runCommand(t, arguments...)[0].Aborts, actual.Aborts)
+}
+
 func TestDataDirectoryIsContinuedInEitherRole(t *testing.T) {
 	arguments := []string{"--data-directory", t.TempDir(), "--rows", "60000", "--transactions"}
 	loaded := runCommand(t, append(arguments, "0", "--key-index")...)[0]

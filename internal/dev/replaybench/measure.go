@@ -54,13 +54,16 @@ type replayReport struct {
 	Aborts                uint64  `json:"aborts"`
 	Cores                 int     `json:"cores"`
 	TransactionsPerSecond float64 `json:"transactions_per_second"`
-	PerTransaction        struct {
+	// BatchDelay is the time from a batch's checkpoint to its commit, with --real-time.
+	BatchDelay     latency `json:"batch_delay_us,omitzero"`
+	PerTransaction struct {
 		CPUMicroseconds  float64 `json:"cpu_us"`
 		LedgerBytes      float64 `json:"ledger_bytes"`
 		DiskWrittenBytes float64 `json:"disk_written_bytes"`
 		DiskReadBytes    float64 `json:"disk_read_bytes"`
 		// DeviceReads includes the requests of other processes to the same disk.
 		DeviceReads    float64 `json:"device_reads"`
+		DelayedReads   float64 `json:"delayed_reads,omitzero"`
 		Allocations    float64 `json:"allocations"`
 		AllocatedBytes float64 `json:"allocated_bytes"`
 	} `json:"per_transaction"`
@@ -120,6 +123,15 @@ func (run *benchmark) waitUntilIdle(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// injectReadLatency applies --read-latency to the following reads.
+func (run *benchmark) injectReadLatency() error {
+	if !run.options.hasColdRows {
+		run.disk.delayAllReads()
+		return nil
+	}
+	return errors.Join(run.store.Sync(), run.disk.delayStoredRows(run.getPath(stateDirectoryName)))
+}
+
 // measureReplay replays the stored batches up to lastHeight.
 func (run *benchmark) measureReplay(ctx context.Context, lastHeight proof.Height) (result replayReport, err error) {
 	if err := errors.Join(run.waitUntilIdle(ctx), visitFiles(run.options.ledgerDirectory, evictFile)); err != nil {
@@ -141,7 +153,15 @@ func (run *benchmark) measureReplay(ctx context.Context, lastHeight proof.Height
 	result.Rows, result.Cores = run.countRows(), runtime.GOMAXPROCS(0)
 	before, start, readsBefore := run.totals, time.Now(), countDeviceReads(run.options.dataDirectory)
 	usageBefore, cpuBefore := readUsage()
-	if err := run.followLedger(ctx, lastHeight); err != nil {
+	run.disk.readCount.Store(0)
+	if run.options.isRealTime {
+		var delays []int64
+		delays, err = run.replayInRealTime(ctx, lastHeight, run.options.checkpointDelay)
+		result.BatchDelay = summarizeLatencies(delays)
+	} else {
+		err = run.followLedger(ctx, lastHeight)
+	}
+	if err != nil {
 		return result, err
 	}
 	elapsed, after := time.Since(start), run.totals
@@ -165,6 +185,7 @@ func (run *benchmark) measureReplay(ctx context.Context, lastHeight proof.Height
 	average.DiskWrittenBytes = computeAverage(bytesPerBlock * float64(usageAfter.Oublock-usageBefore.Oublock))
 	average.DiskReadBytes = computeAverage(bytesPerBlock * float64(usageAfter.Inblock-usageBefore.Inblock))
 	average.DeviceReads = computeAverage(float64(countDeviceReads(run.options.dataDirectory) - readsBefore))
+	average.DelayedReads = computeAverage(float64(run.disk.readCount.Load()))
 	average.Allocations = computeAverage(float64(memoryAfter.Mallocs - memoryBefore.Mallocs))
 	average.AllocatedBytes = computeAverage(float64(memoryAfter.TotalAlloc - memoryBefore.TotalAlloc))
 	return result, nil

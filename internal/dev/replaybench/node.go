@@ -38,6 +38,7 @@ type partyNode struct {
 	store    *state.Store
 	replayer *replay.Replayer
 	keyIndex *keyindex.Index
+	disk     slowDisk
 
 	// examinedHeight is the newest header that countersignIntervals has finished with.
 	examinedHeight atomic.Uint64
@@ -65,8 +66,9 @@ func (node *partyNode) openStores(options *options, genesis *proof.Genesis) (err
 	if err != nil {
 		return err
 	}
+	node.disk.latency = options.readLatency
 	node.store, err = state.Open(state.Options{
-		Directory: filepath.Join(options.dataDirectory, stateDirectoryName), CacheBytes: options.cacheMiB << 20,
+		FS: node.disk.getFileSystem(), Directory: filepath.Join(options.dataDirectory, stateDirectoryName), CacheBytes: options.cacheMiB << 20,
 		BeforeSync: func(proof.Height) error { return node.ledger.Sync() },
 	})
 	if err != nil {

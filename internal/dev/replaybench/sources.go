@@ -38,7 +38,7 @@ func (run *benchmark) measureRecorded(ctx context.Context) error {
 	if firstHeight < 1 || firstHeight > lastHeight {
 		return fmt.Errorf("--from-height=%d is outside the ledger's heights 1 to %d", firstHeight, lastHeight)
 	}
-	if err := run.followLedger(ctx, firstHeight-1); err != nil {
+	if err := errors.Join(run.followLedger(ctx, firstHeight-1), run.injectReadLatency()); err != nil {
 		return err
 	}
 	var result report
@@ -163,6 +163,10 @@ func (run *benchmark) appendTrades(ctx context.Context, transactionCount int) (e
 }
 
 func (run *benchmark) measureTrades(ctx context.Context, result *report) error {
+	if err := run.injectReadLatency(); err != nil {
+		return err
+	}
+	defer run.disk.isSlow.Store(nil)
 	// The warm-up fills the pools of open trades, the caches and the key filters.
 	for _, phase := range []struct {
 		result           *replayReport

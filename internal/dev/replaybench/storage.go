@@ -37,6 +37,15 @@ type latency struct {
 	Max    int64 `json:"max"`
 }
 
+// summarizeLatencies sorts samples.
+func summarizeLatencies(samples []int64) latency {
+	if len(samples) == 0 {
+		return latency{}
+	}
+	slices.Sort(samples)
+	return latency{samples[len(samples)/2], samples[len(samples)*99/100], samples[len(samples)-1]}
+}
+
 // visitFiles skips the files that a compaction deletes meanwhile.
 func visitFiles(directory string, visit func(path string, size int64) error) error {
 	return filepath.Walk(directory, func(path string, info fs.FileInfo, err error) error {
@@ -77,8 +86,7 @@ func (run *benchmark) measureStorage(ctx context.Context) (result storageReport,
 			err = read(snapshot.Catalog().GetSchema(id), key)
 			durations[index] = time.Since(start).Microseconds()
 		}
-		slices.Sort(durations)
-		return latency{durations[sampleCount/2], durations[sampleCount*99/100], durations[sampleCount-1]}
+		return summarizeLatencies(durations)
 	}
 	result.PointRead = measureReads(run.readRow)
 	if err != nil || run.keyIndex == nil {

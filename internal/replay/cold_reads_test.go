@@ -1,0 +1,187 @@
+package replay_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/expr"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+const coldReadLatency = time.Millisecond
+
+// coldLedger has large tables, and replays further batches on a second node that has none of their rows in memory.
+type coldLedger struct {
+	*replaytest.Ledger
+	parent, child, childByCode, copies *table.Schema
+
+	// ids is a permutation of the even IDs. Those parents have children, and the others have none.
+	ids    []int64
+	lastID int64
+	// usedIDCount is the number of IDs that statements have used.
+	usedIDCount int
+	// savedDisk is the copy of disk from which the second node starts.
+	disk, savedDisk *vfs.MemFS
+}
+
+func (ledger *coldLedger) getCode(id int64) int64 { return id * 7919 % int64(2*len(ledger.ids)) }
+
+func newColdLedger(t testing.TB, parentCount int, label string) *coldLedger {
+	disk := vfs.NewCrashableMem()
+	ledger := &coldLedger{Ledger: replaytest.New(t, replaytest.Options{State: state.Options{FS: disk}}), lastID: int64(parentCount), disk: disk}
+	for _, id := range rand.New(rand.NewPCG(1, 2)).Perm(parentCount / 2) {
+		ledger.ids = append(ledger.ids, int64(2*id))
+	}
+	parent, child, childByCode := newItemSchema("parent"), newItemSchema("child"), newItemSchema("child_by_code")
+	parent.AddIndex(table.Index{Name: "code", Columns: []table.ColumnID{quantityColumn}, Unique: true})
+	ledger.parent = ledger.CreateTable(1, parent)
+	addForeignKey(child, "by_id", quantityColumn, ledger.parent.ID, 1)
+	addForeignKey(childByCode, "by_code", quantityColumn, ledger.parent.ID, quantityColumn)
+	ledger.child, ledger.childByCode, ledger.copies = ledger.CreateTable(1, child), ledger.CreateTable(1, childByCode), ledger.CreateTable(1, newItemSchema("copies"))
+	for first := 0; first < parentCount; first += 5000 {
+		var parents, children []txbody.Write
+		for id := int64(first); id < int64(min(first+5000, parentCount)); id++ {
+			parents, children = append(parents, insertItem(ledger.parent, id, ledger.getCode(id), label)), append(children, insertItem(ledger.child, id, id&^1, ""))
+		}
+		ledger.CommitWrites(1, ledger.parent, parents...)
+		ledger.CommitWrites(1, ledger.child, children...)
+		ledger.Now = ledger.Now.Add(time.Second)
+	}
+	ledger.saveState(t)
+	return ledger
+}
+
+// saveState makes the current state the one from which replayCold starts.
+func (ledger *coldLedger) saveState(t testing.TB) {
+	require.NoError(t, ledger.Store.Sync())
+	ledger.savedDisk = ledger.disk.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// coldStatement makes a write that concerns the parent with id.
+type coldStatement struct {
+	name     string
+	newWrite func(ledger *coldLedger, id int64) (*table.Schema, txbody.Write)
+}
+
+func (ledger *coldLedger) newItemWrite(schema *table.Schema, kind txbody.WriteKind, quantity int64) txbody.Write {
+	ledger.lastID++
+	write := insertItem(schema, ledger.lastID, quantity, "")
+	write.Kind = kind
+	return write
+}
+
+var coldStatements = []coldStatement{
+	{"update by primary key", func(ledger *coldLedger, id int64) (*table.Schema, txbody.Write) {
+		write := updateItem(ledger.parent, id, ledger.getCode(id), "updated")
+		write.Hint = txbody.NewHint(proof.VersionIndex(id))
+		return ledger.parent, write
+	}},
+	{"insert with a parent by primary key", func(ledger *coldLedger, id int64) (*table.Schema, txbody.Write) {
+		return ledger.child, ledger.newItemWrite(ledger.child, txbody.Insert, id)
+	}},
+	{"delete of a parent", func(ledger *coldLedger, id int64) (*table.Schema, txbody.Write) {
+		return ledger.parent, txbody.Write{Kind: txbody.DeferredDelete, Key: encodeID(id | 1)}
+	}},
+	{"insert with a lookup", func(ledger *coldLedger, id int64) (*table.Schema, txbody.Write) {
+		write, key, value := ledger.newItemWrite(ledger.copies, txbody.DeferredInsert, 0), expr.NewConstant(table.NewInt(id)), expr.NewLookupValue(0)
+		write.Source = &txbody.Source{
+			Lookups:      []txbody.Lookup{{Table: ledger.parent.ID, Key: [][]byte{key.AppendEncoding(nil, nil)}, Columns: []table.ColumnID{quantityColumn}, IsRequired: true}},
+			Initializers: []txbody.Assignment{{Column: quantityColumn, Expression: value.AppendEncoding(nil, nil)}},
+		}
+		return ledger.copies, write
+	}},
+	{"insert with a parent by unique key", func(ledger *coldLedger, id int64) (*table.Schema, txbody.Write) {
+		return ledger.childByCode, ledger.newItemWrite(ledger.childByCode, txbody.Insert, ledger.getCode(id))
+	}},
+	{"upsert by unique key", func(ledger *coldLedger, id int64) (*table.Schema, txbody.Write) {
+		write, label := ledger.newItemWrite(ledger.parent, txbody.Merge, ledger.getCode(id)), expr.NewConstant(table.NewString("merged"))
+		write.Assignments = []txbody.Assignment{{Column: labelColumn, Expression: label.AppendEncoding(nil, nil)}}
+		return ledger.parent, write
+	}},
+}
+
+// commitStatements commits writeCount writes of party 2.
+func (ledger *coldLedger) commitStatements(statement coldStatement, writeCount, writesPerTransaction, transactionsPerBatch int) {
+	var transactions []proof.Transaction
+	ledger.usedIDCount += writeCount
+	for ids := range slices.Chunk(ledger.ids[ledger.usedIDCount-writeCount:ledger.usedIDCount], writesPerTransaction) {
+		var schema *table.Schema
+		writes := make([]txbody.Write, len(ids))
+		for i, id := range ids {
+			schema, writes[i] = statement.newWrite(ledger, id)
+		}
+		transactions = append(transactions, replaytest.NewTransaction(2, ledger.NewBody(schema, writes...)))
+	}
+	for transactions := range slices.Chunk(transactions, transactionsPerBatch) {
+		for _, outcome := range ledger.AppendBatch(ledger.SignSubmission(ledger.GetReplica(2), transactions...)).Outcomes {
+			ledger.RequireCommitted(outcome)
+		}
+	}
+}
+
+type coldReplay struct {
+	duration  time.Duration
+	readCount int64
+	results   []*replay.Result
+}
+
+// replayCold replays the batches since saveState with empty caches, on a disk whose reads take coldReadLatency.
+func (ledger *coldLedger) replayCold(t testing.TB, cacheBytes int64) (run coldReplay) {
+	var isSlow atomic.Bool
+	var readCount atomic.Int64
+	disk := errorfs.Wrap(ledger.savedDisk.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && isSlow.Load() {
+			readCount.Add(1)
+			time.Sleep(coldReadLatency)
+		}
+		return nil
+	}))
+	store, err := state.Open(state.Options{Directory: "state", FS: disk, CacheBytes: cacheBytes})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, store.Close()) }()
+	replayer, err := replay.New(store, ledger.Genesis, replay.Options{})
+	require.NoError(t, err)
+	isSlow.Store(true)
+	defer isSlow.Store(false)
+	startTime := time.Now()
+	require.NoError(t, replayer.Run(t.Context(), newBatchSource(ledger.Ledger, ledger.Store.Height()), func(_ *proof.Batch, result *replay.Result) error {
+		run.results = append(run.results, result)
+		return nil
+	}))
+	run.duration, run.readCount = time.Since(startTime), readCount.Load()
+	expected, err := ledger.Store.ReadResultLeaf(ledger.Store.Height())
+	require.NoError(t, err)
+	require.Equal(t, expected, run.results[len(run.results)-1].ResultLeaf)
+	return run
+}
+
+// BenchmarkColdStatements replays 4,000 writes on a million parent rows, with caches of 8 MiB and a disk of 1 ms.
+func BenchmarkColdStatements(b *testing.B) {
+	const writeCount = 4000
+	ledger := newColdLedger(b, 1_000_000, "")
+	for _, statement := range coldStatements {
+		for name, writesPerTransaction := range map[string]int{"single": 1, "bulk": writeCount} {
+			b.Run(statement.name+"/"+name, func(b *testing.B) {
+				ledger.commitStatements(statement, writeCount, writesPerTransaction, 8)
+				for b.Loop() {
+					run := ledger.replayCold(b, 8<<20)
+					b.ReportMetric(writeCount/run.duration.Seconds(), "writes/s")
+					b.ReportMetric(float64(run.readCount)/writeCount, "reads/write")
+				}
+				ledger.saveState(b)
+			})
+		}
+	}
+}
