@@ -2,7 +2,33 @@
 
 The goal: any file that a spreadsheet saves, each row exactly once across interruptions, at 200,000 rows/s on 8 cores.
 
-## Resuming
+## Resuming from a progress row
+
+Releases up to 2eb96b3 stored no progress. They inferred it from idempotency keys and from the table's rows, as the next section describes. That took 1,213 lines
+and caused 30 bugs, 12 of them in fixes of earlier ones, because the keys hashed *converted* rows and so depended on the table's definition and on the transaction boundaries.
+Now one party record holds the row count and a hash, and each transaction swaps it. Every failure has one handler: close all connections, read the record, continue there.
+
+| Question | Options | Choice |
+|---|---|---|
+| What identifies the imported part? | The byte offset and a hash of the raw bytes; or the row count and a hash of the parsed fields | Fields. Correcting a rejected row in a spreadsheet rewrites line ends and quotes. A byte prefix also matches if the last value grows, from `1,5` to `1,55` |
+| How does a chunk check the old value? | Read it, which needs a snapshot after the previous commit; or assert it in replay | Replay. Chunks execute before their predecessor commits, and a refresh would look up all 8,192 rows on the serial path. `txn.SwapValue` sends a deferred update without consulting the snapshot |
+| What is compared? | The row count; or the record's ciphertext | The ciphertext, which has a random nonce. A delayed commit of an earlier run could match the count after a `--restart` |
+| How is the record named? | A keyed hash, like named locks; or a plain hash | A plain hash. During a rotation of the party secret, nodes would otherwise keep two records and import twice. Now a node that lacks the secret fails |
+| How are columns compared? | By name; or by ID | By ID, so a renamed column resumes and a dropped and added one does not |
+| A different file under the same name | Always refuse; or start over if unique keys protect the table | Start over, but only after a completed import. Nightly jobs reuse a file name, and worked before |
+
+A rewriting `ALTER TABLE` and `TRUNCATE` both give a table a new ID, and only history tells them apart. So widening a `DECIMAL` now needs `--continue`.
+The connection starvation of retries is gone too: chunks take connections in file order, and none retries alone.
+
+A million rows of five columns, on one log node, one replica node and a verifier that shared 8 cores of a loaded machine with the importer. Three alternating runs, in seconds:
+
+| Case | 2eb96b3 | Progress row |
+|---|---|---|
+| Primary key and one index | 5.8, 4.9, 4.6 | 4.8, 4.7, 5.1 |
+| No key | 5.9, 5.2, 5.3, in 1,841 transactions with the fences | 4.6, 4.8, 4.9, in 123 |
+| Repeating the completed import without a key | 9.8, 8.7, 8.1 | 1.1, 1.0, 0.9 |
+
+## Resuming by idempotency keys, until 2eb96b3
 
 | Option (reasoned, not built, except the last two) | Problem |
 |---|---|
@@ -20,7 +46,7 @@ Idempotency keys outlive their rows, and an edited file has other keys. Four way
 | Start over only if the table is empty (151dca9) | After recreating a table and loading two files, the second was reported as already imported |
 | Look for 16 sample rows | Missed deletions and overlaps outside the sample |
 | Follow each imported row through the history, and refuse a file that mostly repeats a transaction (82bf1339) | Each kind of `ALTER TABLE` needed a case. Updated rows counted as stored, and smaller overlaps were duplicated |
-| Skip a row only if a receipt covers it and the table holds its values. Refuse any equal row that no receipt explains (current) | More refusals, which `--skip-comparison` overrides |
+| Skip a row only if a receipt covers it and the table holds its values. Refuse any equal row that no receipt explains (2eb96b3) | More refusals, which `--skip-comparison` overrides |
 
 ### Keys
 

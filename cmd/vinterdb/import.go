@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -37,11 +39,13 @@ func newImportCommand() *cobra.Command {
 	flags.BoolVar(&options.AllowsMultiline, "multiline", false, "accept a quoted value whose lines look like rows")
 	flags.BoolVar(&options.UpdatesExisting, "update", false, "update rows whose key exists, instead of failing")
 	flags.BoolVar(&options.Restarts, "restart", false, "import all rows, even if an earlier run imported them")
-	flags.BoolVar(&options.SkipsComparison, "skip-comparison", false, "skip only the rows that an earlier run of this file committed, without comparing the file with the table's rows")
+	flags.BoolVar(&options.Continues, "continue", false, "skip the rows of an earlier run although the table or the columns have changed")
+	flags.StringVar(&options.Name, "name", "", "the name under which the progress is stored (default the file's name, without its directory)")
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "check the values and the table's constraints, and import nothing")
 
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		options.Table, options.Progress, options.Mapping = *tableName, cli.NewProgress(command.ErrOrStderr()), map[string]string{}
+		options.Name = cmp.Or(options.Name, filepath.Base(arguments[0]))
 		if options.Separator == "tab" || options.Separator == `\t` {
 			options.Separator = "\t"
 		}

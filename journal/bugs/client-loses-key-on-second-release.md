@@ -7,4 +7,4 @@
 - **Cause:** Each attempt first looks for the key's receipt with an empty `COMMIT`, after which f674e1a removes the session's key.
 - **Fix:** The attempt sets the key again after that lookup, before it sends a write.
 - **Cost:** One more round trip per attempt with a caller's key.
-- **Test:** `TestSecondReleaseResumesAnImport` in `internal/tool/importer/earlier_node_test.go`.
+- **Test:** None, because the client no longer supports that release.

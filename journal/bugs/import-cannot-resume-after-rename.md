@@ -7,4 +7,4 @@
 - **Cause:** The overlap check reads the table `AS OF` an earlier height with the present column names.
 - **Fix:** The check reads the table with its present definition, and `LEDGER_CHANGES`, which follows renamed columns.
 - **Cost:** None known.
-- **Test:** `TestResumeWithRepeatedRowAfterRename` in `internal/tool/importer/resume_test.go`.
+- **Test:** `TestValidResumeIsAccepted` in `internal/tool/importer`. A [progress row](../import.md#resuming-from-a-progress-row) has replaced the keys and the comparison with the table's rows that this fix changed.

@@ -7,4 +7,4 @@
 - **Cause:** Keys and samples use the value after rounding to the column's type.
 - **Fix:** Keys are derived under the definition that the table had when the import began, which `SHOW CREATE TABLE ... AS OF` supplies.
 - **Cost:** A bisection of the heights for earlier definitions, and key lookups for each; not measured.
-- **Test:** `TestResumeAfterFloatWidening` in `internal/tool/importer/resume_test.go`.
+- **Test:** `TestResumeAfterSchemaChange` in `internal/tool/importer`. A [progress row](../import.md#resuming-from-a-progress-row) has replaced the keys and the comparison with the table's rows that this fix changed.

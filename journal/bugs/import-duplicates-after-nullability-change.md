@@ -7,4 +7,4 @@
 - **Cause:** An empty cell was compared as `NULL` under the present definition, although the earlier one had stored its default.
 - **Fix:** Each definition resolves empty cells with its own nullability and default. Definitions that differ only in a default are distinct.
 - **Cost:** Each earlier default adds a conversion of the file's rows to the comparison; not measured.
-- **Test:** `TestEmptyCellIsComparedUnderEarlierDefinition` in `internal/tool/importer/default_test.go`.
+- **Test:** `TestChangedFileDoesNotDuplicateRows` in `internal/tool/importer`. A [progress row](../import.md#resuming-from-a-progress-row) has replaced the keys and the comparison with the table's rows that this fix changed.

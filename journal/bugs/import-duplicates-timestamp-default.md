@@ -7,4 +7,4 @@
 - **Cause:** The comparison took that default for a constant, but each session evaluates it in its own zone.
 - **Fix:** It counts as a computed default, which matches any value.
 - **Cost:** A repetition does not notice a later update of such a cell.
-- **Test:** `TestTimestampExpressionDefaultIsRecognizedInAnotherTimeZone` in `internal/tool/importer/default_test.go`.
+- **Test:** `TestChangedFileDoesNotDuplicateRows` in `internal/tool/importer`. A [progress row](../import.md#resuming-from-a-progress-row) has replaced the keys and the comparison with the table's rows that this fix changed.

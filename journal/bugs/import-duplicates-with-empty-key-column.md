@@ -7,4 +7,4 @@
 - **Cause:** A key in the header was assumed to reject duplicates.
 - **Fix:** Every row must have a key.
 - **Cost:** None known.
-- **Test:** `TestEmptyKeyColumnDoesNotPermitStartingOver` in `internal/tool/importer/resume_test.go`. The original reproduction passes.
+- **Test:** `TestChangedFileDoesNotDuplicateRows` in `internal/tool/importer`. A [progress row](../import.md#resuming-from-a-progress-row) has replaced the keys and the comparison with the table's rows that this fix changed.

@@ -7,4 +7,4 @@
 - **Cause:** Keys were chosen from a stale lookup.
 - **Fix:** `FindReceipt` refuses a stale answer.
 - **Cost:** None known.
-- **Test:** `TestStaleNodeDoesNotChooseKeys` in `internal/tool/importer/resume_test.go`. The original reproduction passes.
+- **Test:** `TestStaleNodeReportsNoSkippedRows` in `internal/tool/importer/resume_test.go`. The original reproduction passes.

@@ -7,4 +7,4 @@
 - **Cause:** One matching sample was enough to resume if the table was as large as the first chunk.
 - **Fix:** Resuming requires that the table holds the values of every imported row.
 - **Cost:** Some repetitions need a flag.
-- **Test:** `TestRefilledTableIsNoEarlierImport` in `internal/tool/importer/resume_test.go`. The original reproduction passes, with a refusal.
+- **Test:** `TestRowsOfAnotherTableOrColumnAreNotSkipped` in `internal/tool/importer`. A [progress row](../import.md#resuming-from-a-progress-row) has replaced the keys and the comparison with the table's rows that this fix changed.

@@ -7,4 +7,4 @@
 - **Cause:** One equal key counted as the earlier import.
 - **Fix:** Resuming requires that the table holds the values of every imported row. If it was truncated and the rows have unique keys, the import starts over.
 - **Cost:** Some repetitions need a flag.
-- **Test:** `TestNewRowInTruncatedTableIsNoEarlierImport` in `internal/tool/importer/resume_test.go`. The original reproduction passes.
+- **Test:** `TestRowsOfAnotherTableOrColumnAreNotSkipped` in `internal/tool/importer`. A [progress row](../import.md#resuming-from-a-progress-row) has replaced the keys and the comparison with the table's rows that this fix changed.

@@ -7,4 +7,4 @@
 - **Cause:** Version 2 keys do not identify columns, and one matching sample was enough to resume.
 - **Fix:** Keys include the column names.
 - **Cost:** None known.
-- **Test:** `TestOtherColumnMappingIsNotSkipped` in `internal/tool/importer/resume_test.go`.
+- **Test:** `TestRowsOfAnotherTableOrColumnAreNotSkipped` in `internal/tool/importer`. A [progress row](../import.md#resuming-from-a-progress-row) has replaced the keys and the comparison with the table's rows that this fix changed.

@@ -7,4 +7,4 @@
 - **Cause:** Only 16 rows are compared with the table, and keys identify neither the columns nor the instance of the table.
 - **Fix:** The sample is gone. Resuming requires that the table holds the values of every imported row.
 - **Cost:** See [the later fix](import-skips-replaced-values.md).
-- **Test:** `TestRowsMissingOutsideSampleAreNotSkipped` and `TestRowsLostInSchemaChangeAreNotSkipped` in `internal/tool/importer/resume_test.go`.
+- **Test:** `TestRowsOfAnotherTableOrColumnAreNotSkipped` in `internal/tool/importer`. A [progress row](../import.md#resuming-from-a-progress-row) has replaced the keys and the comparison with the table's rows that this fix changed.

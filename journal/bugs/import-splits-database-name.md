@@ -7,4 +7,4 @@
 - **Cause:** The importer joined the names for `LEDGER_CHANGES` without backquotes.
 - **Fix:** It calls `FormatQualifiedName`.
 - **Cost:** None.
-- **Test:** `TestImportReadsTheHistoryOfADatabaseWithADot` in `internal/tool/importer/definition_test.go`. The original reproduction passes.
+- **Test:** `TestImportIntoADatabaseWithADot` in `internal/tool/importer/definition_test.go`. The original reproduction passes.

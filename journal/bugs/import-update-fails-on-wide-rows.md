@@ -7,4 +7,4 @@
 - **Cause:** Chunks had a fixed size.
 - **Fix:** A chunk is halved until it fits. A part's key covers the rows up to its last one.
 - **Cost:** A split chunk is not atomic.
-- **Test:** `TestUpdateAboveServerLimitIsSplit` and `TestResumeInsideSplitChunk` in `internal/tool/importer/resume_test.go`.
+- **Test:** `TestUpdateAboveServerLimitIsSplit` and `TestSplitChunkResumesAfterCorrection` in `internal/tool/importer/resume_test.go`.

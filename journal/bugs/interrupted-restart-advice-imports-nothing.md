@@ -7,4 +7,4 @@
 - **Cause:** It assumed a commit.
 - **Fix:** It says that nothing was imported, or names the key to resolve.
 - **Cost:** None known.
-- **Test:** `TestInterruptedRestartNamesItsKey` in `internal/tool/importer/resume_test.go`. The original reproduction passes.
+- **Test:** `TestInterruptedRestartContinuesWithoutTheFlag` in `internal/tool/importer/resume_test.go`. The original reproduction passes.

@@ -7,4 +7,4 @@
 - **Cause:** That executable looks only for version 1 keys.
 - **Fix:** The unreleased version 2 keys are removed, so both executables derive the same keys.
 - **Cost:** None known.
-- **Test:** `TestVersion1ImporterSkipsCommittedRows` and `TestResumeWithVersion1Keys` in `internal/tool/importer/resume_test.go`.
+- **Test:** None. A [progress row](../import.md#resuming-from-a-progress-row) has replaced the keys and the comparison with the table's rows that this fix changed.

@@ -75,6 +75,8 @@ var sessionFunctions = map[functionKey]sessionFunction{
 	{"get_lock", 2}: newLockFunction(acquireLock), {"release_lock", 1}: newLockFunction(releaseLock),
 	{"is_used_lock", 1}: newLockFunction(findLockHolder), {"is_free_lock", 1}: newLockFunction(isLockFree),
 	{"release_all_locks", 0}: newLockFunction(releaseAllLocks),
+
+	{"import_progress", 2}: newImportFunction(readImportProgress), {"set_import_progress", 4}: newImportFunction(setImportProgress),
 }
 
 func newProperty(resultType scalar.Type, getValue func(*Session) table.Value) sessionFunction {

@@ -3,52 +3,33 @@ package importer
 import (
 	"cmp"
 	"context"
-	"hash"
+	"errors"
 	"slices"
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/base/delimited"
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// A chunk ends at the first of these limits. They determine the idempotency
-// keys: after a change, an interrupted import could not be resumed.
+// A chunk ends at the first of these limits.
 const (
 	defaultChunkRows = 8192
 	chunkBytes       = 2 << 20
 )
 
-// chunk holds consecutive rows, which commit in one transaction if the server's limits allow it.
+// chunk holds consecutive rows, which commit in one transaction.
 type chunk struct {
 	// tuples holds "(...)," for each row. Row i is tuples[offsets[i]:offsets[i+1]], from lines[i].
 	tuples  []byte
 	offsets []int
 	lines   []int
-	// digest covers the table's name and all rows up to the chunk's last, but not their
-	// spelling in the file. Correcting a later row therefore keeps the digests before it.
-	digest []byte
-	// initialDigest is the state of the hash before the chunk. Rows [0, i) add hashed[:hashedOffsets[i]] to it.
-	initialDigest hash.Cloner
-	hashed        []byte
-	hashedOffsets []int
+	// end is the file's rows up to the chunk's last.
+	end prefix
 	// generatesIDs says that a row needs an AUTO_INCREMENT value.
 	generatesIDs bool
-	// isFirst says that the chunk begins with the file's first row.
-	isFirst bool
-}
-
-// computePrefixDigest returns the digest that the chunk would have if it ended before row end.
-func (rows *chunk) computePrefixDigest(end int) []byte {
-	digest := cloneDigest(rows.initialDigest)
-	digest.Write(rows.hashed[:rows.hashedOffsets[end]])
-	return digest.Sum(nil)
-}
-
-func cloneDigest(digest hash.Cloner) hash.Cloner {
-	clone, _ := digest.Clone() // SHA-256 supports it.
-	return clone
 }
 
 // formatInsert returns a statement for the rows [start, end) of rows, where start < end <= maxEnd.
@@ -89,33 +70,27 @@ func (s *source) appendTuple(buffer []byte, row []table.Value) []byte {
 	return append(buffer, "),"...)
 }
 
-// scanChunks passes the ownership of each chunk to visit. The tuples of keySource determine the digests and boundaries.
-func (s *source) scanChunks(ctx context.Context, keySource *source, visit func(*chunk) error) error {
-	digest := keySource.newDigest()
-	startChunk := func(byteCount int) *chunk {
-		return &chunk{tuples: make([]byte, 0, byteCount), offsets: []int{0}, initialDigest: cloneDigest(digest), hashed: make([]byte, 0, byteCount), hashedOffsets: []int{0}}
-	}
-	keyRow, current := make([]table.Value, len(keySource.schema.Columns)), startChunk(0)
-	current.isFirst = true
+// scanChunks passes the ownership of each chunk after the first skippedCount rows to visit.
+func (s *source) scanChunks(ctx context.Context, skippedCount, maxRowCount int, visit func(*chunk) error) error {
+	hasher, rowCount, current := newRowHasher(), 0, &chunk{offsets: []int{0}}
 	finishChunk := func() error {
 		finished := current
-		digest.Write(finished.hashed)
-		finished.digest, current = digest.Sum(nil), startChunk(len(finished.tuples)*9/8)
+		finished.end = prefix{RowCount: rowCount, Digest: hasher.getDigest(), lastLine: finished.lines[len(finished.lines)-1]}
+		current = &chunk{tuples: make([]byte, 0, len(finished.tuples)*9/8), offsets: []int{0}}
 		return visit(finished)
 	}
-	autoIncrement := dml.FindAutoIncrement(s.schema)
-	err := s.scanRows(ctx, func(line int, fields []delimited.Field, row []table.Value) error {
-		tupleStart := len(current.tuples)
-		current.tuples = s.appendTuple(current.tuples, row)
-		if keySource != s && len(keySource.convertRecord(keyRow, line, fields)) == 0 {
-			current.hashed = keySource.appendTuple(current.hashed, keyRow)
-		} else {
-			current.hashed = append(current.hashed, current.tuples[tupleStart:]...)
+	row, autoIncrement := make([]table.Value, len(s.schema.Columns)), dml.FindAutoIncrement(s.schema)
+	err := s.scanRecords(ctx, func(line int, fields []delimited.Field) error {
+		hasher.addRecord(fields, s.ignoresQuotes(fields))
+		if rowCount++; rowCount <= skippedCount {
+			return nil
+		} else if problems := s.convertRecord(row, line, fields); len(problems) > 0 {
+			return newContentError("%w", errors.Join(problems...))
 		}
-		current.hashedOffsets = append(current.hashedOffsets, len(current.hashed))
+		current.tuples = s.appendTuple(current.tuples, row)
 		current.offsets, current.lines = append(current.offsets, len(current.tuples)), append(current.lines, line)
 		current.generatesIDs = current.generatesIDs || autoIncrement >= 0 && row[autoIncrement].IsNull()
-		if len(current.lines) < cmp.Or(s.options.chunkRows, defaultChunkRows) && len(current.hashed) < chunkBytes {
+		if len(current.lines) < maxRowCount && len(current.tuples) < chunkBytes {
 			return nil
 		}
 		return finishChunk()
@@ -124,4 +99,20 @@ func (s *source) scanChunks(ctx context.Context, keySource *source, visit func(*
 		return err
 	}
 	return finishChunk()
+}
+
+// insertRows passes statements for the rows [start, end) to execute. It halves one that exceeds the node's memory limit.
+func (s *source) insertRows(rows *chunk, start, end int, execute func(statement string) error) error {
+	for maxRowCount := end - start; start < end; {
+		statement, statementEnd := s.formatInsert(rows, start, min(start+maxRowCount, end))
+		switch err := execute(statement); {
+		case err == nil:
+			start = statementEnd
+		case sqlclient.GetErrorNumber(err) == statementLimitNumber && statementEnd-start > 1:
+			maxRowCount = (statementEnd - start) / 2
+		default:
+			return err
+		}
+	}
+	return nil
 }

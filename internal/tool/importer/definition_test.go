@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/base/cli"
 )
 
@@ -37,92 +36,24 @@ func TestStaleDefinitionIsNotUsed(t *testing.T) {
 	require.Equal(t, "0", f.queryText("SELECT COUNT(*) FROM t"))
 }
 
-// The first run's COMMIT is in flight during the schema change and the second run.
-func TestOverlappingRunsWithDifferentDefinitionsImportEachRowOnce(t *testing.T) {
-	for _, change := range []string{"MODIFY previous DECIMAL(14,4)", "MODIFY previous DECIMAL(10,2) FIRST", "RENAME COLUMN previous TO PREVIOUS"} {
-		t.Run(change, func(t *testing.T) {
-			f, content := newFixture(t, "n INT, previous DECIMAL(10,2)"), formatSequence(25)
-			f.node.BeforeKeyedCommit.Store(new(func() error {
-				f.node.BeforeKeyedCommit.Store(nil)
-				_, err := f.db.Exec("ALTER TABLE t " + change)
-				assert.NoError(t, err)
-				_, err = f.importFile(content, Options{})
-				assert.NoError(t, err)
-				return nil
-			}))
-			_, err := f.importFile(content, Options{})
-			require.Equal(t, "25 25 25", f.queryText(summaryQuery))
-			require.ErrorContains(t, err, "changed after the import started")
-			f.requireImport(content, Options{}, 0, 25)
-		})
-	}
-}
-
-func TestImportContinuesAfterHarmlessSchemaChange(t *testing.T) {
-	for change, commitNumber := range map[string]int32{"ADD note INT FIRST": 1, "MODIFY previous DECIMAL(14,4)": 2} {
-		t.Run(change, func(t *testing.T) {
-			f := newFixture(t, "n INT, previous DECIMAL(10,2)")
-			var commitCount atomic.Int32
-			f.node.BeforeKeyedCommit.Store(new(func() (err error) {
-				if commitCount.Add(1) == commitNumber {
-					_, err = f.db.Exec("ALTER TABLE t " + change)
-				}
-				return err
-			}))
-			f.requireImport(formatSequence(25), Options{}, 25, 0)
-		})
-	}
-}
-
 func TestSchemaChangesOfOtherTablesDoNotAbortImport(t *testing.T) {
 	f := newFixture(t, "n INT, previous INT")
+	sibling := f.startSibling(nil).db
 	var commitCount atomic.Int32
-	f.node.BeforeKeyedCommit.Store(new(func() error {
-		_, err := f.db.Exec(fmt.Sprintf("CREATE TABLE other%d (n INT)", commitCount.Add(1)))
+	f.node.BeforeCommit.Store(new(func() error {
+		_, err := sibling.Exec(fmt.Sprintf("CREATE TABLE other%d (n INT)", commitCount.Add(1)))
 		return err
 	}))
 	f.requireImport(formatSequence(5), Options{retryTimeout: time.Second}, 5, 0)
 }
 
-// importUnderTemporaryDefinition imports 25 rows between the widening of a column and its reversal.
-func importUnderTemporaryDefinition(t *testing.T) *fixture {
-	f := newFixture(t, "n INT, previous DECIMAL(10,2)")
-	for range 20 { // The bisection for the CREATE TABLE does not reach the later heights.
-		f.execute("INSERT INTO t VALUES (0, 0)")
-	}
-	f.execute("ALTER TABLE t MODIFY previous DECIMAL(14,4)")
-	f.requireImport(formatSequence(25), Options{chunkRows: 25}, 25, 0)
-	f.execute("ALTER TABLE t MODIFY previous DECIMAL(10,2)")
-	return f
-}
-
-func TestSkippedComparisonFindsImportUnderRevertedDefinition(t *testing.T) {
-	f, options := importUnderTemporaryDefinition(t), Options{SkipsComparison: true, chunkRows: 25}
-	f.requireImport(formatSequence(25), options, 0, 25)
-	f.requireImport(formatSequence(30), options, 5, 25)
-	f.requireImport(formatSequence(30), options, 0, 30)
-}
-
-func TestImportWithoutSelectMissesRevertedDefinition(t *testing.T) {
-	f := importUnderTemporaryDefinition(t)
-	f.user, f.password = "clerk", "long-enough-password"
-	f.execute("CREATE USER clerk IDENTIFIED BY '" + f.password + "'")
-	f.execute("GRANT INSERT ON t TO clerk")
-	report, err := f.importFile(formatSequence(25), Options{SkipsComparison: true, chunkRows: 25})
-	require.NoError(t, err)
-	if report.RowCount > 0 {
-		err = fmt.Errorf("%d rows were imported again", report.RowCount)
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/import-misses-reverted-definition.md", err)
-}
-
-func TestImportReadsTheHistoryOfADatabaseWithADot(t *testing.T) {
+func TestImportIntoADatabaseWithADot(t *testing.T) {
 	f := newFixture(t, "n INT, previous INT")
 	f.execute("CREATE DATABASE `acme.com` POLICY (SELECT BY ALL)")
 	f.execute("CREATE TABLE `acme.com`.t LIKE t")
 	f.execute("INSERT INTO `acme.com`.t VALUES (0, 0)")
 	f.requireImport(formatSequence(25), Options{Table: "`acme.com`.t"}, 25, 0)
-	f.requireImport("n,previous\n26,25\n", Options{Table: "`acme.com`.t", SkipsComparison: true}, 1, 0)
+	f.requireImport("n,previous\n26,25\n", Options{Table: "`acme.com`.t", Name: "other.csv"}, 1, 0)
 }
 
 func TestStaleNodeThatLacksTheDatabaseIsRetried(t *testing.T) {
@@ -150,4 +81,48 @@ func TestStaleNodeThatLacksTheGrantIsRetried(t *testing.T) {
 	f.node.IsStale.Store(true)
 	_, err = f.importFile("n\n1\n", options)
 	require.Regexp(t, `after \d+ attempts: .* is stale`, err)
+}
+
+// The first run's COMMIT is in flight during the schema change and the second run.
+func TestOverlappingRunsWithDifferentDefinitionsImportEachRowOnce(t *testing.T) {
+	for _, change := range []string{"MODIFY previous DECIMAL(14,4)", "MODIFY previous DECIMAL(10,2) FIRST", "RENAME COLUMN previous TO PREVIOUS"} {
+		t.Run(change, func(t *testing.T) {
+			f, content := newFixture(t, "n INT, previous DECIMAL(10,2)"), formatSequence(25)
+			f.runBeforeCommit(1, func() {
+				_, err := f.db.Exec("ALTER TABLE t " + change)
+				assert.NoError(t, err)
+				_, err = f.importFile(content, Options{})
+				assert.NoError(t, err)
+			})
+			if _, err := f.importFile(content, Options{}); err != nil {
+				require.ErrorContains(t, err, "after the import started")
+			}
+			require.Equal(t, "25 25 25", f.queryText(summaryQuery))
+			f.requireImport(content, Options{}, 0, 25)
+		})
+	}
+}
+
+func TestSchemaChangeDuringImport(t *testing.T) {
+	for statement, expectedSummary := range map[string]string{
+		"ALTER TABLE t ADD note INT FIRST":                     "25 25 25",
+		"ALTER TABLE t ADD KEY (n)":                            "25 25 25",
+		"ALTER TABLE t MODIFY previous DECIMAL(10,1)":          "10 10 10",
+		"ALTER TABLE t DROP previous, ADD previous DECIMAL(9)": "10 10 10",
+		"TRUNCATE t": "0 0 -",
+	} {
+		t.Run(statement, func(t *testing.T) {
+			f := newFixture(t, "n INT, previous DECIMAL(10,2)")
+			f.runBeforeCommit(2, func() {
+				_, err := f.db.Exec(statement)
+				assert.NoError(t, err)
+			})
+			if _, err := f.importFile(formatSequence(25), Options{}); expectedSummary == "25 25 25" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, "after the import started")
+			}
+			require.Equal(t, expectedSummary, f.queryText(summaryQuery))
+		})
+	}
 }

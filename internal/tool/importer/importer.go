@@ -1,14 +1,13 @@
 // Package importer loads a CSV file into a table through ordinary SQL transactions.
 //
 // The file is read twice. The first pass checks every value and determines the file's notation
-// for numbers and dates. The second one commits chunks of rows in file order, each under an
-// idempotency key derived from the rows so far, so a repeated run continues an interrupted one.
+// for numbers and dates. The second one commits chunks of rows in file order. Each
+// transaction also advances the import's progress row, so a repeated run continues an interrupted one.
 package importer
 
 import (
 	"context"
 	"database/sql"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -18,18 +17,20 @@ import (
 
 	"github.com/vinterhall/vinterdb/client"
 	"github.com/vinterhall/vinterdb/internal/base/cli"
-	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+	"github.com/vinterhall/vinterdb/internal/sql/importprogress"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// Options corresponds to the flags of `vinterdb import`. Only Table and Progress are required.
+// Options corresponds to the flags of `vinterdb import`. Only Table, Name and Progress are required.
 type Options struct {
 	// Table is TABLE or DATABASE.TABLE.
 	Table string
+	// Name identifies the import among the party's imports into Table.
+	Name string
 	// Columns replaces the header of a file that has none. An empty name ignores a field.
 	Columns []string
 	// Mapping gives the table column for a name in the header, or "" to ignore that field.
@@ -45,10 +46,10 @@ type Options struct {
 	UpdatesExisting bool
 	// Restarts imports rows even if an earlier run committed them.
 	Restarts bool
-	// SkipsComparison relies on the idempotency keys alone, without comparing the file with the table's rows.
-	SkipsComparison bool
-	IsDryRun        bool
-	Progress        *cli.Progress
+	// Continues skips the rows of an earlier run even if the table was replaced or the columns differ.
+	Continues bool
+	IsDryRun  bool
+	Progress  *cli.Progress
 
 	// chunkRows replaces defaultChunkRows.
 	chunkRows int
@@ -91,12 +92,20 @@ func Run(ctx context.Context, dsn string, file *io.SectionReader, options Option
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	db, err := openClient(ctx, dsn, options)
+	config, err := mysql.ParseDSN(dsn)
+	if err != nil {
+		return nil, err
+	} else if config.Params == nil {
+		config.Params = map[string]string{}
+	}
+	// An ID of 0 in the file must stay 0. The server is strict in every mode.
+	config.Params["sql_mode"] = "'NO_AUTO_VALUE_ON_ZERO'"
+	db, err := client.Open(ctx, client.Config{DSNs: []string{config.FormatDSN()}, RetryTimeout: options.retryTimeout})
 	if err != nil {
 		return nil, err
 	}
 	defer db.Close()
-	destination, err := readTarget(ctx, db, options.Table)
+	destination, err := readTarget(ctx, db, options)
 	if err != nil {
 		return nil, err
 	}
@@ -112,36 +121,11 @@ func Run(ctx context.Context, dsn string, file *io.SectionReader, options Option
 	if report.DateOrder != options.DateOrder {
 		report.addNote("Dates were read with --date-order %s", report.DateOrder)
 	}
-	if err := loadRows(ctx, db, source, report); err != nil {
+	if err := loadRows(ctx, db, config.FormatDSN(), source, report); err != nil {
 		return nil, err
 	}
 	report.Seconds = time.Since(startTime).Seconds()
 	return report, nil
-}
-
-func openClient(ctx context.Context, dsn string, options Options) (*client.Client, error) {
-	config, err := mysql.ParseDSN(dsn)
-	if err != nil {
-		return nil, err
-	} else if config.Params == nil {
-		config.Params = map[string]string{}
-	}
-	lacksDatabase := config.DBName == ""
-	if lacksDatabase { // LEDGER_CHANGES of the second release needs a default database.
-		config.DBName, _ = table.SplitQualifiedName(options.Table, "")
-	}
-	config.ParseTime = false // Stored values are compared as text.
-	// An ID of 0 in the file must stay 0. The server is strict in every mode.
-	config.Params["sql_mode"] = "'NO_AUTO_VALUE_ON_ZERO'"
-	connectClient := func() (*client.Client, error) {
-		return client.Open(ctx, client.Config{DSNs: []string{config.FormatDSN()}, RetryTimeout: options.retryTimeout})
-	}
-	db, err := connectClient()
-	if number := sqlclient.GetErrorNumber(err); lacksDatabase && (number == unknownDatabaseNumber || number == databaseDeniedNumber) {
-		config.DBName = "information_schema" // The node may be stale. readTarget waits until it is current.
-		return connectClient()
-	}
-	return db, err
 }
 
 // target is the table that receives the rows.
@@ -151,53 +135,55 @@ type target struct {
 	// timeZone is the one in which the session reads a TIMESTAMP.
 	timeZone         *time.Location
 	referencesItself bool
+	// initialStatus has the IDs of schema's table and columns.
+	initialStatus importprogress.Status
 }
 
-func readTarget(ctx context.Context, db *client.Client, tableName string) (*target, error) {
-	var defaultDatabase sql.NullString
-	var zoneName string
-	if err := db.QueryRow(ctx, "SELECT DATABASE(), @@time_zone").Scan(&defaultDatabase, &zoneName); err != nil {
-		return nil, err
-	}
-	var name ddl.Name
-	if name.Database, name.Table = table.SplitQualifiedName(tableName, defaultDatabase.String); name.Database == "" {
-		return nil, fmt.Errorf("the DSN names no database, so --table %q must have the form DATABASE.TABLE", tableName)
-	}
-	var definition string
+func (destination *target) formatName() string {
+	return table.FormatQualifiedName(destination.name.Database, destination.name.Table)
+}
+
+// readTarget uses a transaction, because that is repeated until the node is current.
+func readTarget(ctx context.Context, db *client.Client, options Options) (*target, error) {
+	destination := &target{}
+	var zoneName, definition string
 	_, err := db.RunTransaction(ctx, func(transaction *client.Transaction) (err error) {
-		name, definition, err = readCreateStatement(ctx, transaction, name)
+		var defaultDatabase sql.NullString
+		if err := transaction.QueryRow(ctx, "SELECT DATABASE(), @@time_zone").Scan(&defaultDatabase, &zoneName); err != nil {
+			return err
+		}
+		name := &destination.name
+		if name.Database, name.Table = table.SplitQualifiedName(options.Table, defaultDatabase.String); name.Database == "" {
+			return fmt.Errorf("the DSN names no database, so --table %q must have the form DATABASE.TABLE", options.Table)
+		} else if name.Table, definition, err = readCreateStatement(ctx, transaction, *name); err != nil {
+			return err
+		}
+		destination.initialStatus, err = queryStatus(ctx, transaction, readProgressQuery, destination.formatName(), options.Name)
 		return err
 	})
-	timeZone, zoneErr := scalar.LoadTimeZone(zoneName)
-	if err := errors.Join(zoneErr, err); err != nil {
+	if err != nil {
+		return nil, err
+	} else if destination.timeZone, err = scalar.LoadTimeZone(zoneName); err != nil {
 		return nil, err
 	}
-	schema, err := ddl.ParseColumnsAndKeys(definition)
-	referencesItself := strings.Contains(definition, "REFERENCES "+parse.QuoteIdentifier(name.Table))
-	return &target{name: name, schema: schema, timeZone: timeZone, referencesItself: referencesItself}, err
+	destination.referencesItself = strings.Contains(definition, "REFERENCES "+parse.QuoteIdentifier(destination.name.Table))
+	destination.schema, err = ddl.ParseColumnsAndKeys(definition)
+	return destination, err
 }
 
-var errIsView = errors.New("is a view, expected a table")
-
-// readCreateStatement returns the table's name in its stored spelling, and its present definition.
-// It takes a transaction because that is repeated until the node is current.
-func readCreateStatement(ctx context.Context, transaction *client.Transaction, name ddl.Name) (_ ddl.Name, definition string, _ error) {
+// readCreateStatement returns the table's name in its stored spelling, and its definition.
+func readCreateStatement(ctx context.Context, transaction *client.Transaction, name ddl.Name) (storedName, definition string, _ error) {
 	rows, err := transaction.Query(ctx, "SHOW CREATE TABLE "+name.String())
 	if err != nil {
-		return name, "", err
+		return "", "", err
 	}
-	return scanCreateStatement(rows, name)
-}
-
-// scanCreateStatement reads and closes the result of SHOW CREATE TABLE for name.
-func scanCreateStatement(rows *client.Rows, name ddl.Name) (_ ddl.Name, definition string, err error) {
 	defer rows.Close()
 	if rows.Columns()[0] == "View" {
-		return name, "", fmt.Errorf("%s %w", name, errIsView)
+		return "", "", fmt.Errorf("%s is a view, expected a table", name)
 	}
 	rows.Next() // Scan reports a failure.
-	err = rows.Scan(&name.Table, &definition)
-	return name, definition, err
+	err = rows.Scan(&storedName, &definition)
+	return storedName, definition, err
 }
 
 func newContentError(format string, arguments ...any) error {

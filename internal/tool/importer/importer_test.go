@@ -14,16 +14,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/cli"
+	server "github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 // fixture is a server with the table t.
 type fixture struct {
-	t    *testing.T
-	ctx  context.Context
-	node *sqltest.Node
-	db   *sql.DB
+	t       *testing.T
+	ctx     context.Context
+	network *sqltest.Network
+	node    *sqltest.Node
+	db      *sql.DB
 	// dsnSuffix holds the parameters of the importer's DSN, with the leading "?".
 	dsnSuffix string
 	// proxyDSN, unless empty, replaces the node's DSN for the importer.
@@ -33,15 +36,33 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, columns string) *fixture {
-	f := newNodeFixture(t, sqltest.NewNetwork(t, nil).StartNode(1, nil))
+	network := sqltest.NewNetwork(t, nil)
+	network.Replay.Now = proof.NewTimestamp(time.Now()) // The client's idempotency keys name the day.
+	f := (&fixture{t: t, network: network}).startSibling(nil)
 	f.execute("CREATE TABLE t (" + columns + ")")
 	return f
 }
 
-func newNodeFixture(t *testing.T, node *sqltest.Node) *fixture {
+// startSibling returns a fixture that imports through a new node. With editConfig, its queries still use f's node.
+func (f *fixture) startSibling(editConfig func(*server.Config)) *fixture {
+	node := f.network.StartNode(1, editConfig)
 	node.ReportsReceiptHeight.Store(true)
-	node.FencesLookedUpKeys.Store(true)
-	return &fixture{t: t, ctx: t.Context(), node: node, db: node.OpenDB(""), user: sqltest.AdminUser, password: sqltest.AdminPassword}
+	sibling := &fixture{t: f.t, ctx: f.t.Context(), network: f.network, node: node, db: f.db, user: sqltest.AdminUser, password: sqltest.AdminPassword}
+	if editConfig == nil {
+		sibling.db = node.OpenDB("")
+	}
+	return sibling
+}
+
+// runBeforeCommit calls run once, while the node's commit with that number, counted from now, is in flight.
+func (f *fixture) runBeforeCommit(number int32, run func()) {
+	var commitCount atomic.Int32
+	f.node.BeforeCommit.Store(new(func() error {
+		if commitCount.Add(1) == number {
+			run()
+		}
+		return nil
+	}))
 }
 
 func (f *fixture) execute(statement string) {
@@ -52,6 +73,7 @@ func (f *fixture) execute(statement string) {
 func (f *fixture) queryText(query string) string { return sqltest.QueryText(f.t, f.db, query) }
 
 func (f *fixture) importFile(content string, options Options) (*Report, error) {
+	options.Name = cmp.Or(options.Name, "rows.csv")
 	options.Table, options.Progress, options.chunkRows = cmp.Or(options.Table, "t"), cli.NewProgress(io.Discard), cmp.Or(options.chunkRows, 10)
 	return Run(f.ctx, cmp.Or(f.proxyDSN, f.node.FormatDSN(f.user, f.password))+f.dsnSuffix, io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))), options)
 }
@@ -75,7 +97,7 @@ func formatSequence(rowCount int) string {
 
 const summaryQuery = "SELECT COUNT(*), COUNT(DISTINCT n), MAX(n) FROM t"
 
-// The table has no key, so only the idempotency keys prevent duplicates.
+// The table has no key, so only the progress row prevents duplicates.
 func TestResumeImportsEachRowOnce(t *testing.T) {
 	f, content := newFixture(t, "n INT, previous INT"), formatSequence(95)
 	ctx, interrupt := context.WithCancel(t.Context())
@@ -110,21 +132,6 @@ func TestResumeImportsEachRowOnce(t *testing.T) {
 	f.requireImport(content, Options{}, 95, 0)
 }
 
-func TestRemovedRowsAreNotSkipped(t *testing.T) {
-	f, content := newFixture(t, "n INT, previous INT"), formatSequence(25)
-	f.requireImport(content, Options{}, 25, 0)
-	f.execute("DELETE FROM t")
-	f.requireImport("n\n100", Options{}, 1, 0)
-	_, err := f.importFile(content, Options{})
-	require.ErrorContains(t, err, "changed or removed")
-	f.requireImport(content, Options{Restarts: true}, 25, 0)
-	f.requireImport(content, Options{}, 0, 25)
-
-	f.node.IsStale.Store(true)
-	_, err = f.importFile(content, Options{retryTimeout: time.Millisecond})
-	require.ErrorContains(t, err, "stale")
-}
-
 func TestResumeAfterCorrectingRejectedRow(t *testing.T) {
 	f, content := newFixture(t, "n INT, previous INT, CONSTRAINT allowed CHECK (n <> 37)"), formatSequence(95)
 	_, err := f.importFile(content, Options{})
@@ -140,7 +147,7 @@ func TestRowsAreInsertedInFileOrder(t *testing.T) {
 	f := newFixture(t, "id INT AUTO_INCREMENT PRIMARY KEY, n INT UNIQUE, previous INT, FOREIGN KEY (previous) REFERENCES t (n)")
 	require.Contains(t, f.requireImport(formatSequence(95), Options{IsDryRun: true}, 95, 0).String(), "95 rows were not checked")
 	f.requireImport(formatSequence(95), Options{}, 95, 0)
-	f.requireImport("id,n\n0,0\n", Options{}, 1, 0)
+	f.requireImport("id,n\n0,0\n", Options{Name: "zero.csv"}, 1, 0)
 	require.Equal(t, "96", f.queryText("SELECT COUNT(*) FROM t WHERE id = n"))
 }
 
@@ -201,8 +208,8 @@ func TestServerAcceptsEveryType(t *testing.T) {
 	content := "a`b;b;c;d;e;f;g;h;i;j;k;l\n18446744073709551615;1e-300;0.1;65;2027;y,x;[1];2027-01-08T12:00:00+01:00;8:30;0x4142;\\'?\x00;\n"
 	f.requireImport(content, Options{}, 1, 0)
 	f.requireImport(content, Options{}, 0, 1)
-	_, err := f.importFile(content+"1;;;;;;;;;;;\n", Options{})
-	require.ErrorContains(t, err, "another version of this file")
+	_, err := f.importFile(strings.Replace(content, "2027;", "2028;", 1), Options{})
+	require.ErrorContains(t, err, "does not start with them")
 	require.Equal(t, "18446744073709551615 1e-300 0.1 65 2027 x,y [1] 2027-01-08 11:00:00 08:30:00 4142 \\'?\x00 5",
 		f.queryText("SELECT `a``b`, b, c, d + 0, e, f, g, h, i, HEX(j), k, l FROM t"))
 }
@@ -210,8 +217,8 @@ func TestServerAcceptsEveryType(t *testing.T) {
 func TestOptionsResolveAmbiguousValues(t *testing.T) {
 	f := newFixture(t, "day DATE, amount DECIMAL(9,3)")
 	for _, notation := range []Notation{{DecimalMark: ".", DateOrder: MonthFirst}, {DecimalMark: ",", DateOrder: DayFirst}} {
-		f.requireImport("day;amount\n1/2/2027;1.500", Options{Notation: notation}, 1, 0)
+		f.requireImport("day;amount\n1/2/2027;1.500", Options{Name: notation.DateOrder, Notation: notation}, 1, 0)
 	}
-	f.requireImport("amount,day\n2.500,2027-03-01", Options{}, 1, 0)
+	f.requireImport("amount,day\n2.500,2027-03-01", Options{Name: "third"}, 1, 0)
 	require.Equal(t, "2027-01-02 1.500,2027-02-01 1500.000,2027-03-01 2.500", f.queryText("SELECT * FROM t ORDER BY day"))
 }

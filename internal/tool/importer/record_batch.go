@@ -83,3 +83,7 @@ func (batch *recordBatch) convertRecords() {
 		}
 	}
 }
+
+func hasKey(row []table.Value, index *table.Index) bool {
+	return !slices.ContainsFunc(index.Ordinals(), func(ordinal int) bool { return row[ordinal].IsNull() })
+}

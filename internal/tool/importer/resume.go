@@ -2,187 +2,116 @@ package importer
 
 import (
 	"context"
-	"crypto/rand"
-	"io"
+	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/vinterhall/vinterdb/client"
-	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
-	"github.com/vinterhall/vinterdb/internal/sql/parse"
-	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/table"
+	"github.com/vinterhall/vinterdb/internal/sql/importprogress"
 )
 
-// importState is an import's keys and the prefix of the file that has committed under them.
-type importState struct {
-	keys keySeries
-	// first and last are the outermost receipts that were found. They are zero if nothing has committed.
-	first, last client.Receipt
-	// rowCount and lastLine describe the committed rows.
-	rowCount, lastLine int
+// position is a progress row that matches the file. The file's rows after prefix are still to be imported.
+type position struct {
+	prefix
+	// token must be the progress row's when the next rows commit.
+	token []byte
 }
 
-// chooseImport returns the earlier import that this run continues, or a new one. It follows two rules:
-//
-//   - A row is skipped only if a receipt covers it and the table holds its values.
-//   - A row without a unique key is sent only if the table has no equal row that the receipts do not account for.
-//
-// Where a rule is violated or cannot be checked, it fails.
-func (l *loader) chooseImport(ctx context.Context) (importState, error) {
-	if l.options.UpdatesExisting {
-		// Repeating an update is harmless, and skipping one is not: the rows may have changed since.
-		return importState{keys: keySeries{l.source, rand.Text()}}, nil
-	}
-	// A concurrent run of the same file commits either above startHeight or before its keys are looked up.
-	var startHeight proof.Height
-	_, err := l.db.RunTransaction(ctx, func(transaction *client.Transaction) error { // Unlike l.db.QueryRow, it waits until the node is current.
-		return transaction.QueryRow(ctx, "SELECT LEDGER_HEIGHT()").Scan(&startHeight)
-	})
-	if err != nil {
-		return importState{}, err
-	}
-	importCount, earlier, err := l.findImports(ctx, l.source)
-	fresh := importState{keys: keySeries{l.source, strconv.Itoa(importCount)}}
-	if err != nil || l.options.Restarts {
-		return fresh, err
-	} else if isNew, err := l.isCertainlyNew(ctx, earlier); isNew || err != nil {
-		return fresh, err
-	}
-	// An import under an older definition than that of earlier is not the newest one. Those heights may be pruned.
-	bindings, err := l.listBindings(ctx, max(earlier.first.Height, 1)-1, startHeight)
-	if err != nil {
-		return fresh, err
-	}
-	earlier, err = l.findNewestImport(ctx, earlier, bindings[1:])
-	if err == nil && earlier.rowCount == 0 && l.hasKeylessRow && l.options.SkipsComparison { // Only the keys can prevent duplicates.
-		earlier, err = l.findRevertedImport(ctx, bindings, startHeight)
-	}
-	if err != nil {
-		return fresh, err
-	} else if earlier.rowCount == 0 {
-		earlier = fresh
-	}
-	if earlier.rowCount == 0 && !l.hasKeylessRow {
-		return fresh, nil
-	} else if l.options.SkipsComparison {
-		l.report.addNote("The file was not compared with the table's rows")
-		return earlier, nil
-	}
-	startsOver, err := l.compareWithTable(ctx, earlier, bindings, max(startHeight, earlier.last.Height))
-	if sqlclient.GetErrorNumber(err) == accessDeniedNumber {
-		return fresh, describeDeniedComparison(earlier, err)
-	} else if startsOver {
-		return fresh, err
-	}
-	return earlier, err
-}
-
-// findNewestImport returns the newest among newest and the imports under bindings.
-func (l *loader) findNewestImport(ctx context.Context, newest importState, bindings []*source) (importState, error) {
-	for _, binding := range bindings {
-		_, candidate, err := l.findImports(ctx, binding)
+// chooseStart sets l.position from the progress row. It first commits the decision of --restart or
+// --continue, so that an interrupted run is always continued without a flag.
+func (l *loader) chooseStart(ctx context.Context) error {
+	_, err := l.db.RunTransaction(ctx, func(transaction *client.Transaction) error {
+		status, err := l.readStatus(ctx, transaction)
 		if err != nil {
-			return newest, err
-		} else if candidate.first.Position > newest.first.Position || candidate.first.Position == newest.first.Position && candidate.rowCount > newest.rowCount {
-			newest = candidate
+			return err
 		}
-	}
-	return newest, nil
-}
-
-// findRevertedImport returns the newest import under a definition up to height that bindings lacks. It finds none without the SELECT privilege.
-func (l *loader) findRevertedImport(ctx context.Context, bindings []*source, height proof.Height) (importState, error) {
-	var allBindings []*source
-	hasSchemaEntries, err := l.hasSchemaEntries(ctx, height)
-	if err == nil {
-		allBindings, err = l.appendRevertedBindings(ctx, bindings, 0, height, hasSchemaEntries)
-	}
-	if sqlclient.GetErrorNumber(err) == accessDeniedNumber {
-		return importState{}, nil
-	} else if err != nil {
-		return importState{}, err
-	}
-	return l.findNewestImport(ctx, importState{}, allBindings[len(bindings):])
-}
-
-// isCertainlyNew reports whether the table is empty, or lacks the first key of a file that has no receipts and no row without a key.
-func (l *loader) isCertainlyNew(ctx context.Context, earlier importState) (bool, error) {
-	var rowCount int
-	query := "SELECT TABLE_ROWS FROM information_schema.TABLES WHERE TABLE_SCHEMA = " + parse.QuoteString(l.name.Database) + " AND TABLE_NAME = " + parse.QuoteString(l.name.Table)
-	tableCount := 0 // The comparison of names may match several tables.
-	err := l.scanQuery(ctx, earlier.last.Height, query, []any{&rowCount}, func() { tableCount++ })
-	if isEmpty := tableCount == 1 && rowCount == 0; isEmpty || err != nil || l.hasKeylessRow || earlier.rowCount > 0 {
-		return isEmpty, err
-	}
-	hasFirstKey := false
-	err = l.scanQuery(ctx, 0, "SELECT 1 FROM "+l.name.String()+" WHERE "+l.formatFirstKeyCondition(), []any{new(int)}, func() { hasFirstKey = true })
-	if sqlclient.GetErrorNumber(err) == accessDeniedNumber {
-		return false, nil
-	}
-	return !hasFirstKey, err
-}
-
-// findImports returns the number of imports that began with the first rows of keySource, and the newest one.
-func (l *loader) findImports(ctx context.Context, keySource *source) (importCount int, newest importState, _ error) {
-	err := l.scanChunks(ctx, keySource, func(rows *chunk) error {
-		for newest.rowCount == 0 {
-			keys := keySeries{keySource, strconv.Itoa(importCount)}
-			if receipt, _, err := l.findTransaction(ctx, keys, rows, 0); err != nil {
-				return err
-			} else if receipt != nil {
-				newest.keys, newest.first = keys, *receipt
-				importCount++
-			} else if importCount == 0 {
-				return io.EOF
-			} else {
-				break
-			}
+		start, needsWrite, err := l.chooseSkippedRows(ctx, &status)
+		if needsWrite && err == nil && !l.options.IsDryRun {
+			status, err = queryStatus(ctx, transaction, setProgressQuery, l.listProgressArguments(status.Token, start)...)
 		}
-		for start := 0; start < len(rows.lines); {
-			receipt, end, err := l.findTransaction(ctx, newest.keys, rows, start)
-			if err != nil {
-				return err
-			} else if receipt == nil {
-				return io.EOF
-			}
-			newest.last, newest.rowCount, newest.lastLine = *receipt, newest.rowCount+end-start, rows.lines[end-1]
-			start = end
+		l.position, l.report.ResumedRowCount = position{start, status.Token}, start.RowCount
+		if start.RowCount > 0 && !l.options.IsDryRun {
+			l.report.Position, l.report.Height = status.Position, status.Height
 		}
-		return nil
+		return err
 	})
-	if err == io.EOF { //nolint:errorlint // A wrapped io.EOF is a lost connection.
-		err = nil
-	}
-	return importCount, newest, err
+	return err
 }
 
-// findTransaction returns a receipt that covers the rows [start, end) of rows, or nil if row start has not committed.
-func (l *loader) findTransaction(ctx context.Context, keys keySeries, rows *chunk, start int) (_ *client.Receipt, end int, _ error) {
-	for _, candidate := range keys.listCandidates(rows, start) {
-		if receipt, err := l.db.FindReceipt(ctx, candidate.key); receipt != nil || err != nil {
-			return receipt, candidate.end, err
-		}
+func (l *loader) readStatus(ctx context.Context, transaction *client.Transaction) (importprogress.Status, error) {
+	status, err := queryStatus(ctx, transaction, readProgressQuery, l.formatName(), l.options.Name)
+	if err != nil {
+		return status, err
 	}
-	return nil, start, nil
+	return status, l.checkTable(&status)
 }
 
-// formatFirstKeyCondition matches a unique key of the file's first row, which must have one.
-func (s *source) formatFirstKeyCondition() string {
-	var comparisons []string
-	index := s.uniqueIndexes[slices.IndexFunc(s.uniqueIndexes, func(index *table.Index) bool { return hasKey(s.firstRow, index) })]
-	for _, ordinal := range index.Ordinals() {
-		column, value := &s.schema.Columns[ordinal], s.firstRow[ordinal]
-		literal := string(appendLiteral(nil, column, value))
-		if value.IsFloat() { // A FLOAT is compared as a DOUBLE.
-			literal = strconv.FormatFloat(value.Float64(), 'e', -1, 64)
-		}
-		comparisons = append(comparisons, parse.QuoteIdentifier(column.Name)+" = "+literal)
+// chooseSkippedRows returns the rows that this run does not send. needsWrite says that a flag has overruled the progress row.
+func (l *loader) chooseSkippedRows(ctx context.Context, status *importprogress.Status) (skipped prefix, needsWrite bool, _ error) {
+	// Repeating an update is harmless, and skipping one is not: the rows may have changed since.
+	if l.options.Restarts || l.options.UpdatesExisting || status.IsTableEmpty && !l.options.Continues {
+		return prefix{}, l.options.Restarts && status.Value != "", nil
 	}
-	return strings.Join(comparisons, " AND ")
+	stored, err := decodeProgress(status)
+	if err != nil || stored.RowCount == 0 {
+		return prefix{}, false, err
+	}
+	skipped, err = l.readPrefix(ctx, stored.RowCount)
+	if err != nil {
+		return prefix{}, false, err
+	}
+	isSameFile, difference := skipped.Digest == stored.Digest, l.describeDifference(stored)
+	switch {
+	case isSameFile && (difference == "" || l.options.Continues):
+		return skipped, difference != "", nil
+	case stored.IsComplete && !l.hasKeylessRow && !l.options.Continues: // The table's keys reject any row that it already has.
+		return prefix{}, false, nil
+	case isSameFile:
+		return prefix{}, false, newContentError("an earlier run imported the %d rows up to line %d, but %s. Pass --continue to skip them, or --restart to import them again",
+			skipped.RowCount, skipped.lastLine, difference)
+	}
+	return prefix{}, false, newContentError("an earlier import named %q stored %d rows in this table, and the file does not start with them. "+
+		"Restore those rows to continue it, or pass --restart or another --name if no row of this file is in the table yet", l.options.Name, stored.RowCount)
 }
 
-func hasKey(row []table.Value, index *table.Index) bool {
-	return !slices.ContainsFunc(index.Ordinals(), func(ordinal int) bool { return row[ordinal].IsNull() })
+// describeDifference returns "" if this run would store the imported rows where and as the earlier one did.
+func (l *loader) describeDifference(stored progress) string {
+	differs := func(earlier, current string) bool { return earlier != "" && current != "" && earlier != current }
+	switch {
+	case stored.TableID != l.initialStatus.TableID:
+		return "the table has since been truncated, recreated, or rewritten by ALTER TABLE"
+	case !slices.Equal(stored.ColumnIDs, l.listColumnIDs(&l.initialStatus)):
+		return "into other columns"
+	case differs(stored.DecimalMark, l.notation.DecimalMark):
+		return fmt.Sprintf("with --decimal-mark %s", stored.DecimalMark)
+	case differs(stored.DateOrder, l.notation.DateOrder):
+		return fmt.Sprintf("with --date-order %s", stored.DateOrder)
+	}
+	return ""
+}
+
+// updatePosition follows a failure. It moves l.position to the progress row, which a commit with an unknown
+// outcome or another run may have advanced. A commit that is still in flight cannot duplicate rows: it expects
+// the same token as the next attempt, so only one of them commits.
+func (l *loader) updatePosition(ctx context.Context) (hasMoved bool, _ error) {
+	var status importprogress.Status
+	_, err := l.db.RunTransaction(ctx, func(transaction *client.Transaction) (err error) {
+		status, err = l.readStatus(ctx, transaction)
+		return err
+	})
+	if err != nil || slices.Equal(status.Token, l.position.token) {
+		return false, err
+	}
+	stored, err := decodeProgress(&status)
+	if err != nil {
+		return false, err
+	}
+	actual, err := l.readPrefix(ctx, stored.RowCount)
+	if err != nil {
+		return false, err
+	} else if stored.RowCount < l.position.RowCount || stored.RowCount > 0 && (actual.Digest != stored.Digest || l.describeDifference(stored) != "") {
+		return false, fmt.Errorf("another run has restarted the import named %q, or continued it with other rows or options", l.options.Name)
+	}
+	l.recordRows(position{actual, status.Token}, stored.RunID == l.runID)
+	l.report.Position, l.report.Height = status.Position, status.Height
+	return true, nil
 }

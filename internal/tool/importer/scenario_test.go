@@ -83,155 +83,119 @@ func formatRows(header, suffix string, rowCount int) string {
 	return content.String()
 }
 
-const absentMessage, overlapMessage, deniedMessage = "changed or removed", "another version of this file", "without the SELECT privilege"
+const changedFileMessage, replacedTableMessage, otherColumnsMessage = "does not start with them", "truncated, recreated, or rewritten", "into other columns"
 
-var skipsComparison = Options{SkipsComparison: true}
+var continues = Options{Continues: true}
 
-func TestAbsentValuesAreNotReportedAsStored(t *testing.T) {
-	content, scenarios := formatRows("n,v", "5", 25), map[string]scenario{}
-	for _, script := range []string{
-		"ALTER TABLE t DROP v, RENAME COLUMN x TO v",
-		"ALTER TABLE t RENAME COLUMN v TO w, ADD v INT",
-		"ALTER TABLE t RENAME COLUMN v TO w; ALTER TABLE t RENAME COLUMN x TO v",
-		"BEGIN; DELETE FROM t; INSERT INTO t (n, v) SELECT n, 6 FROM copied; COMMIT",
-		"UPDATE t SET v = NULL WHERE n = 25",
-		"UPDATE t SET n = n + 100",
-		"UPDATE t SET n = 100 WHERE n = 1",
+func TestChangedFileDoesNotDuplicateRows(t *testing.T) {
+	content, scenarios := formatRows("n,v", "5", 45), map[string]scenario{}
+	for name, changed := range map[string]string{
+		"edited value":  strings.Replace(content, "\n1,5\n", "\n1,6\n", 1),
+		"removed row":   strings.Replace(content, "\n15,5\n", "\n", 1),
+		"prepended row": strings.Replace(content, "\n", "\n0,5\n", 1),
+		"moved digit":   strings.Replace(content, "\n12,5\n", "\n125,\n", 1),
+		"shortened":     formatRows("n,v", "5", 29),
 	} {
-		for _, key := range []string{"", " PRIMARY KEY"} {
-			scenarios[script+key] = scenario{"n INT" + key + ", v INT, x INT", []step{
-				expectImport(content, Options{}, 25, 0), executeScript("CREATE TABLE copied LIKE t; INSERT INTO copied SELECT * FROM t; " + script),
-				expectRefusal(content, absentMessage), expectImport(content, skipsComparison, 0, 25),
-			}}
-		}
-	}
-	identical := "v\n1\n1\n1\n"
-	scenarios["one of three identical rows"] = scenario{"v INT", []step{
-		expectImport(identical, Options{}, 3, 0), executeScript("DELETE FROM t LIMIT 1"), expectRefusal(identical, absentMessage),
-	}}
-	scenarios["ignored column added to the table"] = scenario{"n INT", []step{
-		expectImport(content, Options{}, 25, 0), executeScript("ALTER TABLE t ADD v INT"), expectRefusal(content, absentMessage),
-	}}
-	scenarios["both rules are named"] = scenario{"n INT, v INT", []step{
-		expectImport(content, Options{}, 25, 0), executeScript("DELETE FROM t WHERE n = 1"),
-		expectRefusal(formatRows("n,v", "5", 40), absentMessage), expectRefusal(formatRows("n,v", "5", 40), "5 rows between lines 22 and 26"),
-	}}
-	runScenarios(t, scenarios)
-}
-
-func TestStoredValuesAreRecognized(t *testing.T) {
-	scenarios := map[string]scenario{}
-	for columnType, fields := range map[string][]string{
-		"DOUBLE":                 {"1234567.5", "0.00001", "1e300", "-0", "0.1", "5e-324", "123456789012345678"},
-		"FLOAT":                  {"59.3293235", "16777217", "1e-30", "0.1", "-0"},
-		"DECIMAL(30,4)":          {"1.5", "-0", "12345678901234567890.25"},
-		"BIGINT UNSIGNED":        {"18446744073709551615"},
-		"BIT(64)":                {"0", "18446744073709551615", "49"},
-		"BOOLEAN":                {"yes"},
-		"YEAR":                   {"2027"},
-		"DATE":                   {"31.01.2027"},
-		"DATETIME(3)":            {"2027-01-31 10:00:00.5"},
-		"TIMESTAMP(6) NULL":      {"2027-07-01T10:00:00.25Z", "", "2027-10-31T00:30:00Z"},
-		"TIME(2)":                {"8:30", "17:30:05.25"},
-		"CHAR(4)":                {"a ", `""`, " é"},
-		"VARCHAR(4)":             {"a ", `""`, ""},
-		"BINARY(3)":              {"0x00", "0xff20"},
-		"BLOB":                   {"0xfffe00"},
-		"ENUM('1','0','Oak','')": {"oak", "0", "1", `""`},
-		"SET('x','y')":           {`"y,x"`, `""`},
-		"JSON":                   {`"{""b"":1.0,""a"":[1e2, 12345678901234567890123, 0.10]}"`, "null", `"""é"""`, "-0.0"},
-		"INT NOT NULL DEFAULT 7": {"", "7"},
-	} {
-		for _, field := range fields {
-			content, extended := formatRows("n,v", field, 5), formatRows("n,v", field, 15)
-			scenarios[columnType+" "+field] = scenario{"n INT, v " + columnType + ", x INT", []step{
-				func(f *fixture) { f.dsnSuffix = "?parseTime=true&time_zone=%27Europe%2FStockholm%27" },
-				expectImport(content, Options{}, 5, 0), expectImport(content, Options{}, 0, 5), expectRefusal(extended, overlapMessage),
-				executeScript("UPDATE t SET n = -n"), expectRefusal(extended, "updated versions of 5 rows"),
-			}}
-		}
-	}
-	runScenarios(t, scenarios)
-}
-
-func TestTypeChangeKeepsRowsRecognized(t *testing.T) {
-	scenarios := map[string]scenario{}
-	for _, change := range [][3]string{
-		{"CHAR(4)", "VARCHAR(8)", "a "}, {"BINARY(2)", "BINARY(4)", "0x41"}, {"BINARY(2)", "VARBINARY(4)", "0x41"}, {"FLOAT", "DOUBLE", "0.1"},
-		{"DATE", "DATETIME(3)", "2027-01-31"}, {"INT", "VARCHAR(9)", "007"}, {"ENUM('a','b')", "ENUM('b','c','a')", "a"},
-	} {
-		content, alter := formatRows("n,v", change[2], 45), executeScript("ALTER TABLE t MODIFY v "+change[1])
-		scenarios["resume "+change[0]+" as "+change[1]] = scenario{"n INT, v " + change[0], []step{
-			interruptImport(content), alter, expectImport(content, Options{}, 15, 30), expectImport(content, Options{}, 0, 45),
+		scenarios[name+" after completion"] = scenario{"n INT, v INT", []step{
+			expectImport(content, Options{}, 45, 0), expectRefusal(changed, changedFileMessage), expectImport(content, Options{}, 0, 45),
 		}}
-		scenarios["extend "+change[0]+" as "+change[1]] = scenario{"n INT, v " + change[0], []step{
-			expectImport(formatRows("n,v", change[2], 5), Options{}, 5, 0), alter, expectRefusal(content, overlapMessage),
+		scenarios[name+" after an interruption"] = scenario{"n INT PRIMARY KEY, v INT", []step{
+			interruptImport(content), expectRefusal(changed, changedFileMessage), expectImport(content, Options{}, 15, 30),
 		}}
 	}
+	scenarios["longer last value"] = scenario{"n INT, v INT", []step{expectImport("n,v\n1,5", Options{}, 1, 0), expectRefusal("n,v\n1,55\n2,5\n", changedFileMessage)}}
+	scenarios["NULL becomes text"] = scenario{"n INT, v TEXT", []step{expectImport("n,v\n1,\n", Options{}, 1, 0), expectRefusal("n,v\n1,\"\"\n", changedFileMessage)}}
+	scenarios["empty key column"] = scenario{"n INT AUTO_INCREMENT PRIMARY KEY, v INT", []step{
+		expectImport("n,v\n,1\n", Options{}, 1, 0), expectRefusal("n,v\n,2\n,1\n", changedFileMessage), expectImport("n,v\n,2\n", Options{Restarts: true}, 1, 0),
+	}}
+	scenarios["unique keys reject the stored rows"] = scenario{"n INT PRIMARY KEY, v INT", []step{
+		expectImport(content, Options{}, 45, 0), expectRefusal("n,v\n50,5\n1,5\n", "line 3: Error 1062"), expectImport(content, Options{}, 0, 45),
+		expectImport("n,v\n50,5\n", Options{}, 1, 0),
+	}}
 	runScenarios(t, scenarios)
-}
-
-func TestEditedFileIsNotStoredTwice(t *testing.T) {
-	content, corrected := formatRows("n,v", "5", 25), formatRows("n,v", "6", 25)
-	firstImport := expectImport(content, Options{}, 25, 0)
-	prefix := formatRows("n,v", "5", 10)
-	runScenarios(t, map[string]scenario{
-		"same correction in table and file": {"n INT, v INT", []step{firstImport, executeScript("UPDATE t SET v = 6"), expectRefusal(corrected, overlapMessage)}},
-		"small overlap": {"n INT, v INT", []step{
-			firstImport, expectRefusal("n,v\n25,5\n26,5\n27,5\n", "already holds line 2,"), expectImport("n,v\n25,5\n26,5\n27,5\n", skipsComparison, 3, 0),
-			expectImport("n,v\n25,5\n26,5\n27,5\n", Options{}, 0, 3),
-		}},
-		"rows updated after ALTER TABLE": {"n INT, v INT", []step{
-			firstImport, executeScript("ALTER TABLE t ADD x INT DEFAULT 1; UPDATE t SET v = 6"), expectRefusal("n,v\n25,5\n26,5\n", overlapMessage),
-		}},
-		"ignored column added to the file": {"n INT, v INT", []step{firstImport, expectImport(formatRows("n,v,note", "5,x", 25), Options{}, 0, 25)}},
-		"complete table takes the name": {"n INT, v INT", []step{
-			expectImport(formatRows("n,v", "5", 45), Options{}, 45, 0), executeScript("RENAME TABLE t TO u; CREATE TABLE t LIKE u"),
-			interruptImport(formatRows("n,v", "5", 45)), executeScript("RENAME TABLE t TO archived, u TO t"), expectRefusal(formatRows("n,v", "5", 45), overlapMessage),
-		}},
-		"restart of a file with a shared prefix": {"n INT, v INT", []step{
-			firstImport, expectImport(prefix+"100,1\n", Options{Restarts: true}, 11, 0), expectRefusal(content, overlapMessage),
-			executeScript("UPDATE t SET v = 6 WHERE n > 10"), expectRefusal(content, overlapMessage),
-		}},
-	})
 }
 
 func TestValidResumeIsAccepted(t *testing.T) {
 	content, scenarios := formatRows("n,v", "5", 45), map[string]scenario{}
 	for script, header := range map[string]string{
-		"ALTER TABLE t DROP x, ADD y INT":                                                                   "n,v",
-		"RENAME TABLE t TO u; RENAME TABLE u TO t":                                                          "n,v",
-		"ALTER TABLE t ADD ledger_position INT; INSERT INTO t (n) VALUES (99)":                              "n,v",
-		"INSERT INTO t (n, v) VALUES (45, 5); UPDATE t SET n = 99 WHERE n = 45; DELETE FROM t WHERE n = 99": "n,v",
-		"INSERT INTO t (n) VALUES (99); ALTER TABLE t ADD y INT; DELETE FROM t WHERE n = 99":                "n,v",
-		"UPDATE t SET x = 1":                 "n,v",
-		"ALTER TABLE t CHANGE v w INT FIRST": "n,w",
-		"ALTER TABLE t RENAME COLUMN v TO ledger_position; INSERT INTO t (n) VALUES (99)": "n,ledger_position",
+		"ALTER TABLE t DROP x, ADD y INT":          "n,v",
+		"RENAME TABLE t TO u; RENAME TABLE u TO t": "n,v",
+		"INSERT INTO t (n, v) VALUES (45, 5)":      "n,v",
+		"UPDATE t SET x = 1":                       "n,v",
+		"ALTER TABLE t CHANGE v w INT FIRST":       "n,w",
 	} {
 		renamed := strings.Replace(content, "n,v", header, 1)
 		scenarios[script] = scenario{"n INT, v INT, x INT", []step{
 			interruptImport(content), executeScript(script), expectImport(renamed, Options{}, 15, 30), expectImport(renamed, Options{}, 0, 45),
 		}}
 	}
+	saved := "\ufeffExport\r\n\r\n" + strings.NewReplacer(",", `";"`, "\n", "\"\r\n\"").Replace(`"`+strings.TrimSuffix(content, "\n")) + `"`
+	scenarios["saved by another program"] = scenario{"n INT, v INT", []step{interruptImport(content), expectImport(saved, Options{}, 15, 30)}}
+	scenarios["appended rows"] = scenario{"n INT, v INT", []step{expectImport("n,v\n1,5\n2,5", Options{}, 2, 0), expectImport(content, Options{}, 43, 2)}}
+	identical := "n\n" + strings.Repeat("1\n", 35) + "37\n"
+	scenarios["identical rows"] = scenario{"n INT", []step{interruptImport(identical), expectImport(identical, Options{}, 6, 30)}}
 	scenarios["mapping to a renamed column"] = scenario{"n INT, x INT, v INT", []step{
 		interruptImport(content), executeScript("ALTER TABLE t DROP x, RENAME COLUMN v TO w"), expectImport(content, Options{Mapping: map[string]string{"v": "w"}}, 15, 30),
-	}}
-	scenarios["name of a former view"] = scenario{"n INT", []step{
-		executeScript("DROP TABLE t; CREATE VIEW t AS SELECT 1 AS n; CREATE TABLE u (n INT)" + strings.Repeat("; INSERT INTO u VALUES (1)", 9)),
-		executeScript("DROP VIEW t; CREATE TABLE t (n INT, v INT); INSERT INTO t VALUES (99, 1)"), expectImport(content, Options{}, 45, 0),
 	}}
 	scenarios["restart"] = scenario{"n INT, v INT, x INT DEFAULT 0", []step{
 		expectImport(content, Options{}, 45, 0), executeScript("UPDATE t SET x = 1; ALTER TABLE t ADD CONSTRAINT allowed CHECK (n <> 37 OR x = 1)"),
 		expectRejection(content, Options{Restarts: true}, 30), executeScript("ALTER TABLE t DROP CHECK allowed"), expectImport(content, Options{}, 15, 30),
 	}}
-	scenarios["rows updated and deleted"] = scenario{"n INT, v INT", []step{
-		expectImport("n,v\n0,0\n1,5\n", Options{}, 2, 0), executeScript("UPDATE t SET v = 6; DELETE FROM t WHERE n = 1"), expectImport(content, Options{}, 45, 0),
+	scenarios["another name"] = scenario{"n INT, v INT", []step{
+		interruptImport(content), expectImport("n,v\n1,5\n", Options{Name: "other.csv"}, 1, 0), expectImport(content, Options{}, 15, 30),
 	}}
-	for _, script := range []string{"TRUNCATE t", "DROP TABLE t; CREATE TABLE t (n INT PRIMARY KEY, v INT)"} {
-		scenarios[script] = scenario{"n INT PRIMARY KEY, v INT", []step{
-			expectImport(content, Options{}, 45, 0), executeScript(script + "; INSERT INTO t VALUES (99, 1)"), expectImport(content, Options{}, 45, 0),
+	runScenarios(t, scenarios)
+}
+
+func TestResumeAfterSchemaChange(t *testing.T) {
+	scenarios := map[string]scenario{}
+	for _, change := range [][3]string{
+		{"DECIMAL(10,2)", "DECIMAL(14,4)", "1.5"}, {"BINARY(2)", "BINARY(4)", "0x41"}, {"FLOAT", "DOUBLE", "59.3293235"},
+		{"INT", "VARCHAR(9)", "007"}, {"ENUM('a','b')", "ENUM('b','c','a')", "a"},
+	} {
+		content, alter := formatRows("n,v", change[2], 45), executeScript("ALTER TABLE t MODIFY v "+change[1])
+		scenarios[change[0]+" to "+change[1]] = scenario{"n INT, v " + change[0], []step{
+			useInsertOnlyAccount, interruptImport(content), alter, expectRefusal(content, replacedTableMessage),
+			expectImport(content, continues, 15, 30), expectImport(content, Options{}, 0, 45),
 		}}
 	}
+	content := formatRows("n,v", "1.5", 25)
+	scenarios["reverted"] = scenario{"n INT, v DECIMAL(10,2)", []step{
+		useInsertOnlyAccount, executeScript("ALTER TABLE t MODIFY v DECIMAL(14,4)"), expectImport(content, Options{}, 25, 0),
+		executeScript("ALTER TABLE t MODIFY v DECIMAL(10,2)"), expectRefusal(content, replacedTableMessage),
+		expectImport(content, continues, 0, 25), expectImport(content, Options{}, 0, 25),
+	}}
+	runScenarios(t, scenarios)
+}
+
+func TestRowsOfAnotherTableOrColumnAreNotSkipped(t *testing.T) {
+	content, scenarios := formatRows("n,v", "5", 25), map[string]scenario{}
+	for script, expected := range map[string]string{
+		"ALTER TABLE t DROP v, RENAME COLUMN x TO v":                                                         otherColumnsMessage,
+		"ALTER TABLE t RENAME COLUMN v TO w, ADD v INT":                                                      otherColumnsMessage,
+		"ALTER TABLE t DROP v, ADD v INT":                                                                    otherColumnsMessage,
+		"TRUNCATE t; INSERT INTO t (n) VALUES (1)":                                                           replacedTableMessage,
+		"CREATE TABLE other LIKE t; INSERT INTO other (n) VALUES (1); RENAME TABLE t TO earlier, other TO t": replacedTableMessage,
+	} {
+		scenarios[script] = scenario{"n INT, v INT, x INT", []step{
+			expectImport(content, Options{}, 25, 0), executeScript(script), expectRefusal(content, expected), expectImport(content, Options{Restarts: true}, 25, 0),
+		}}
+	}
+	scenarios["swapped header"] = scenario{"n INT, v INT", []step{
+		expectImport(content, Options{}, 25, 0), expectRefusal(strings.Replace(content, "n,v", "v,n", 1), otherColumnsMessage),
+	}}
+	scenarios["other decimal mark"] = scenario{"n INT, v DECIMAL(9,3)", []step{
+		expectImport("n;v\n1;1.200\n", Options{Notation: Notation{DecimalMark: "."}}, 1, 0), expectRefusal("n;v\n1;1.200\n2;0,5\n", "with --decimal-mark ."),
+	}}
+	for _, script := range []string{"TRUNCATE t", "DROP TABLE t; CREATE TABLE t (n INT PRIMARY KEY, v INT)"} {
+		scenarios["unique key after "+script] = scenario{"n INT PRIMARY KEY, v INT", []step{
+			expectImport(content, Options{}, 25, 0), executeScript(script + "; INSERT INTO t VALUES (2, 5)"), expectRefusal(content, "Duplicate entry '2'"),
+			executeScript("UPDATE t SET n = 99"), expectImport(content, Options{}, 25, 0),
+		}}
+	}
+	scenarios["emptied"] = scenario{"n INT, v INT", []step{
+		expectImport(content, Options{}, 25, 0), executeScript("DELETE FROM t"), expectImport(content, continues, 0, 25), expectImport(content, Options{}, 25, 0),
+	}}
 	runScenarios(t, scenarios)
 }
 
@@ -240,35 +204,12 @@ func TestSplitChunkResumesAfterCorrection(t *testing.T) {
 	const columns = "n INT CHECK (n <> 12), v INT, padding MEDIUMTEXT DEFAULT (REPEAT('x', 900000))"
 	content, scenarios := formatRows("n,v", "5", 12), map[string]scenario{}
 	for name, corrected := range map[string]string{
-		"removed": strings.Replace(content, "12,5\n", "", 1), "changed": strings.Replace(content, "12,5\n", "13,5\n", 1), "remainder removed": formatRows("n,v", "5", 8),
+		"removed": strings.Replace(content, "12,5\n", "", 1), "changed": strings.Replace(content, "12,5\n", "13,5\n", 1), "remainder removed": formatRows("n,v", "5", 6),
 	} {
-		rowCount := strings.Count(corrected, "\n") - 1
-		options := Options{chunkRows: 12}
+		rowCount, options := strings.Count(corrected, "\n")-1, Options{chunkRows: 12}
 		scenarios[name] = scenario{columns, []step{
-			expectRejection(content, options, 8),
-			expectImport(corrected, options, rowCount-8, 8), expectImport(corrected, options, 0, rowCount),
-		}}
-		scenarios[name+" without SELECT"] = scenario{columns, []step{
-			useInsertOnlyAccount, expectRejection(content, options, 8),
-			expectRefusal(corrected, "continue after line 9"), expectImport(corrected, Options{chunkRows: 12, SkipsComparison: true}, rowCount-8, 8),
+			useInsertOnlyAccount, expectRejection(content, options, 6), expectImport(corrected, options, rowCount-6, 6), expectImport(corrected, options, 0, rowCount),
 		}}
 	}
 	runScenarios(t, scenarios)
-}
-
-func TestImportWithoutSelectPrivilege(t *testing.T) {
-	content := formatRows("n,v", "10.50", 45)
-	runScenarios(t, map[string]scenario{
-		"widened column": {"n INT, v DECIMAL(10,2)", []step{
-			useInsertOnlyAccount, interruptImport(content), executeScript("ALTER TABLE t MODIFY v DECIMAL(14,4)"),
-			expectRefusal(content, "continue after line 31"), expectImport(content, skipsComparison, 15, 30),
-		}},
-		"edited file": {"n INT, v DECIMAL(10,2)", []step{
-			useInsertOnlyAccount, expectImport(formatRows("n,v", "10.50", 5), Options{}, 5, 0), expectRefusal(content, deniedMessage),
-			executeScript("TRUNCATE t"), expectImport(formatRows("n,v", "10.50", 5), Options{}, 5, 0),
-		}},
-		"unique key": {"n INT PRIMARY KEY, v DECIMAL(10,2)", []step{
-			useInsertOnlyAccount, executeScript("INSERT INTO t VALUES (99, 0)"), expectImport(content, Options{}, 45, 0), expectRefusal(content, deniedMessage),
-		}},
-	})
 }

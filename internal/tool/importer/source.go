@@ -26,8 +26,6 @@ type source struct {
 
 	// The remaining fields are set by validateRows.
 	rowCount int
-	// firstRow is indexed by ordinal.
-	firstRow []table.Value
 	// hasKeylessRow says that no unique index would reject a second copy of some row.
 	hasKeylessRow bool
 	// lastKeyAssignmentLine is the last line with record.assignsPrimaryKey, or 0. All earlier rows have it too.
@@ -74,15 +72,9 @@ func (s *source) scanRecords(ctx context.Context, visit func(line int, fields []
 	return ctx.Err()
 }
 
-// scanRows is scanRecords for a validated file. row is indexed by ordinal, and valid until visit returns.
-func (s *source) scanRows(ctx context.Context, visit func(line int, fields []delimited.Field, row []table.Value) error) error {
-	row := make([]table.Value, len(s.schema.Columns))
-	return s.scanRecords(ctx, func(line int, fields []delimited.Field) error {
-		if problems := s.convertRecord(row, line, fields); len(problems) > 0 {
-			return newContentError("%w", errors.Join(problems...))
-		}
-		return visit(line, fields, row)
-	})
+// ignoresQuotes reports whether every field has quotes, which then do not distinguish an empty text from an empty cell.
+func (s *source) ignoresQuotes(fields []delimited.Field) bool {
+	return s.header.isAllQuoted && isAllQuoted(fields)
 }
 
 // fieldError reports a value that its column cannot take. index counts fields from 0.
@@ -136,8 +128,7 @@ func (s *source) convertRecord(row []table.Value, line int, fields []delimited.F
 	if lineCount := countJoinedRows(fields, s.header.format.Separator); lineCount > 1 && !s.options.AllowsMultiline {
 		return []error{fmt.Errorf("a quote joins lines %d to %d into one row, but each has the fields of a row; remove or double the quote, or pass --multiline if it is one row", line, line+lineCount-1)}
 	}
-	// Where every field has quotes, they do not distinguish an empty text from an empty cell.
-	ignoresQuotes := s.header.isAllQuoted && isAllQuoted(fields)
+	ignoresQuotes := s.ignoresQuotes(fields)
 	for index, field := range fields {
 		var problem error
 		if ordinal := s.header.ordinals[index]; ordinal >= 0 {

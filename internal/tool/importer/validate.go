@@ -123,10 +123,6 @@ func (pass *validation) mergeBatch(batch *recordBatch) error {
 		batch.convertRecords()
 	}
 	pass.notation = batch.notation
-	if pass.rowCount == 0 && len(batch.records) > 0 {
-		pass.firstRow = make([]table.Value, len(pass.schema.Columns))
-		batch.convertRecord(pass.firstRow, batch.records[0].line, batch.records[0].fields) // mergeRecord reports its problems.
-	}
 	for index := range batch.records {
 		checked := &batch.records[index]
 		pass.lastLine, pass.lastLabel = checked.line, checked.fields[slices.IndexFunc(checked.fields, hasContent)].Text
