@@ -10,6 +10,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
@@ -174,7 +175,7 @@ func (prepared *preparedStatement) Execute(parameters []wire.Parameter) error {
 	execution := session.acquireExecution()
 	defer execution.release()
 	for index := range parameters {
-		converted, isValid := convertParameter(&parameters[index])
+		converted, isValid := convertParameter(&parameters[index], session.timeZone)
 		if !isValid {
 			return session.finishStatement(sqlerror.NewError(sqlerror.CodeWrongArguments, "Parameter %d is not a valid DECIMAL: %.100q", index+1, parameters[index].Bytes))
 		}
@@ -183,7 +184,7 @@ func (prepared *preparedStatement) Execute(parameters []wire.Parameter) error {
 	return session.finishStatement(execution.executeStatement(prepared.loadStatement(execution)))
 }
 
-func convertParameter(parameter *wire.Parameter) (converted scalar.Parameter, isValid bool) {
+func convertParameter(parameter *wire.Parameter, zone *time.Location) (converted scalar.Parameter, isValid bool) {
 	converted.Value = table.NewBytes(parameter.Bytes)
 	switch text := converted.Value.Text(); parameter.Kind {
 	case wire.ParameterNull:
@@ -199,14 +200,19 @@ func convertParameter(parameter *wire.Parameter) (converted scalar.Parameter, is
 	case wire.ParameterBinary:
 		converted.Form = scalar.FormBinary
 	case wire.ParameterTemporal:
-		converted = convertTemporalParameter(text)
+		converted = convertTemporalParameter(text, zone)
 	}
 	return converted, true
 }
 
 // convertTemporalParameter leaves an invalid date or time as text, so that its use reports the error.
-func convertTemporalParameter(text string) scalar.Parameter {
-	if datetime, isDatetime := table.ParseDatetime(text); isDatetime && len(text) == len(time.DateOnly) {
+// A datetime with an offset becomes the local time in zone. If that is ambiguous it stays text, from which a TIMESTAMP gets the instant.
+func convertTemporalParameter(text string, zone *time.Location) scalar.Parameter {
+	if parsed, isValid := temporal.ParseDatetime(text); isValid && parsed.HasOffset && !parsed.IsTruncated {
+		if local := temporal.ToLocal(parsed.Microseconds, zone); temporal.IsInRange(local) && temporal.ToUTC(local, zone) == parsed.Microseconds {
+			return scalar.Parameter{Value: table.NewDatetime(local)}
+		}
+	} else if datetime, isDatetime := table.ParseDatetime(text); isDatetime && len(text) == len(time.DateOnly) {
 		return scalar.Parameter{Value: datetime, Form: scalar.FormDate}
 	} else if isDatetime {
 		return scalar.Parameter{Value: datetime}

@@ -153,7 +153,7 @@ func (conn *Conn) runCommand(session Session) error {
 	case commandQuery:
 		return session.Query(string(reader.remaining))
 	case commandExecute:
-		return conn.executeStatement(&reader)
+		return conn.executeStatement(&reader, nil)
 	case commandPrepare:
 		return conn.prepareStatement(session, string(reader.remaining))
 	case commandSendLongData:
@@ -196,8 +196,7 @@ func (conn *Conn) refuseCommand(payload []byte, isTruncated bool, cause error) e
 	case commandQuery, commandPrepare:
 		return conn.session.RefuseCommand(RefusedCommand{Text: string(reader.remaining), IsTruncated: isTruncated, IsPrepare: command == commandPrepare}, cause)
 	case commandExecute:
-		statement, _ := conn.findStatement(&reader) // cause takes precedence.
-		return conn.refuseExecution(statement, cause)
+		return conn.executeStatement(&reader, cause)
 	}
 	return cause
 }

@@ -94,8 +94,19 @@ func (conn *Conn) CountsFoundRows() bool { return conn.hasCapability(clientFound
 
 func (conn *Conn) hasCapability(flag capability) bool { return conn.capabilities&flag != 0 }
 
-// skippedPrefixSize is the number of bytes that readPacket returns of a packet that it refuses.
-const skippedPrefixSize = 1 << 10
+// minSkippedPrefixSize is the number of bytes that readPacket returns at least of a packet that it refuses.
+const minSkippedPrefixSize = 1 << 10
+
+// measureSkippedPrefix returns the number of bytes to keep of a refused packet that starts with prefix.
+// They include the parameter types of an execution, which the client need not send again.
+func (conn *Conn) measureSkippedPrefix(prefix []byte) int {
+	if reader := (payloadReader{remaining: prefix}); reader.readFixed(1) == commandExecute {
+		if statement, err := conn.findStatement(&reader); err == nil {
+			return minSkippedPrefixSize + 3*int(statement.parameterCount) // Each has two bytes and a bit.
+		}
+	}
+	return minSkippedPrefixSize
+}
 
 // readPacket returns the next payload, which is valid until the next call. A
 // packet that exceeds maxPacketSize or the input memory is skipped, and yields its prefix and *sqlerror.Error.
@@ -117,25 +128,44 @@ func (conn *Conn) readPacket() ([]byte, error) {
 		if !isSkipped && frameSize > 0 {
 			isSkipped = !conn.reserveInput(frameSize)
 		}
-		start, storedSize := len(conn.input), frameSize
-		if isSkipped {
-			storedSize = min(frameSize, max(skippedPrefixSize-start, 0))
-		}
 		_, _ = conn.reader.Discard(headerSize) // Peek has buffered it.
-		conn.input = slices.Grow(conn.input, storedSize)[:start+storedSize]
-		if err = conn.readFrame(conn.input[start:]); err == nil {
-			_, err = conn.reader.Discard(frameSize - storedSize)
+		if isSkipped {
+			err = conn.skipFrame(frameSize)
+		} else {
+			err = conn.appendInput(frameSize)
 		}
 		if err != nil {
 			return nil, conn.failStream(err)
 		}
 	}
-	if prefix := conn.input[:min(len(conn.input), skippedPrefixSize)]; packetSize > conn.maxPacketSize {
-		return prefix, conn.newPacketSizeError(packetSize)
-	} else if isSkipped {
-		return prefix, conn.newInputMemoryError()
+	if !isSkipped {
+		return conn.input, nil
 	}
-	return conn.input, nil
+	prefix := conn.input[:min(len(conn.input), conn.measureSkippedPrefix(conn.input))]
+	if packetSize > conn.maxPacketSize {
+		return prefix, conn.newPacketSizeError(packetSize)
+	}
+	return prefix, conn.newInputMemoryError()
+}
+
+func (conn *Conn) appendInput(size int) error {
+	start := len(conn.input)
+	conn.input = slices.Grow(conn.input, size)[:start+size]
+	return conn.readFrame(conn.input[start:])
+}
+
+// skipFrame consumes a frame of a refused packet, and adds only the packet's prefix to the input.
+func (conn *Conn) skipFrame(size int) error {
+	for {
+		storedSize := min(size, conn.measureSkippedPrefix(conn.input)-len(conn.input))
+		if storedSize <= 0 {
+			_, err := conn.reader.Discard(size)
+			return err
+		} else if err := conn.appendInput(storedSize); err != nil {
+			return err
+		}
+		size -= storedSize
+	}
 }
 
 func (conn *Conn) newPacketSizeError(size int) *sqlerror.Error {

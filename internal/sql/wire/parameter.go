@@ -34,18 +34,25 @@ type Parameter struct {
 	Bytes []byte
 }
 
-func (statement *preparedStatement) decodeParameters(reader *payloadReader, parameters []Parameter) ([]Parameter, error) {
+// readParameterTypes consumes the part of an execution before the values. After an error, the next execution must have types.
+func (statement *preparedStatement) readParameterTypes(reader *payloadReader) (nullBitmap []byte, _ error) {
 	count := int(statement.parameterCount)
 	if count == 0 {
-		return parameters, nil
+		return nil, nil
 	}
-	nullBitmap := reader.readBytes(uint64(count+7) / 8)
+	nullBitmap = reader.readBytes(uint64(count+7) / 8)
 	if hasTypes := reader.readFixed(1) != 0; hasTypes {
 		statement.parameterTypes = append(statement.parameterTypes[:0], reader.readBytes(2*uint64(count))...)
 	}
 	if reader.isMalformed || len(statement.parameterTypes) != 2*count {
+		statement.parameterTypes = nil
 		return nil, sqlerror.NewError(sqlerror.CodeMalformedPacket, "Malformed packet: expected the types of %d parameters", count)
 	}
+	return nullBitmap, nil
+}
+
+func (statement *preparedStatement) decodeParameters(reader *payloadReader, nullBitmap []byte, parameters []Parameter) ([]Parameter, error) {
+	count := int(statement.parameterCount)
 	for index := range count {
 		columnType, isUnsigned := ColumnType(statement.parameterTypes[2*index]), statement.parameterTypes[2*index+1]&0x80 != 0
 		var parameter Parameter
@@ -102,10 +109,10 @@ func getTextKind(columnType ColumnType) ParameterKind {
 }
 
 // formatTemporal converts the binary form of a date or time to text. The form
-// omits trailing fields that are zero, which is what reading past the end yields.
+// omits trailing fields that are zero, which is what reading past the end yields. A datetime can end with a time zone offset.
 func formatTemporal(encoded []byte, columnType ColumnType) []byte {
 	fields := payloadReader{remaining: encoded}
-	text := make([]byte, 0, len("2006-01-02 15:04:05.000000"))
+	text := make([]byte, 0, len("2006-01-02 15:04:05.000000+00:00"))
 	var hours uint64
 	if columnType == TypeTime {
 		if isNegative := fields.readFixed(1) != 0; isNegative {
@@ -122,6 +129,13 @@ func formatTemporal(encoded []byte, columnType ColumnType) []byte {
 	text = fmt.Appendf(text, "%02d:%02d:%02d", hours+fields.readFixed(1), fields.readFixed(1), fields.readFixed(1))
 	if microseconds := fields.readFixed(4); microseconds != 0 {
 		text = fmt.Appendf(text, ".%06d", microseconds)
+	}
+	if columnType != TypeTime && len(fields.remaining) >= 2 {
+		sign, minutes := '+', int(int16(fields.readFixed(2)))
+		if minutes < 0 {
+			sign, minutes = '-', -minutes
+		}
+		text = fmt.Appendf(text, "%c%02d:%02d", sign, minutes/60, minutes%60)
 	}
 	return text
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -100,38 +101,33 @@ func (conn *Conn) findStatement(reader *payloadReader) (*preparedStatement, erro
 	return statement, nil
 }
 
-func (conn *Conn) executeStatement(reader *payloadReader) error {
+// executeStatement handles every COM_STMT_EXECUTE. If refusal is set, reader has only the packet's prefix.
+//
+// Whether or not the statement runs, the client assumes that the server has recorded the parameter types and
+// has discarded the long data. A retry would otherwise be decoded with earlier types, or repeat the long data.
+func (conn *Conn) executeStatement(reader *payloadReader, refusal error) error {
 	statement, err := conn.findStatement(reader)
 	if err != nil {
-		return conn.refuseExecution(statement, err)
+		return conn.session.RefuseCommand(RefusedCommand{IsTruncated: true}, cmp.Or(refusal, err))
 	}
 	defer conn.clearLongData(statement)
 	// A server may decline to open the cursor that the flags request; the client
 	// then reads the complete result set.
 	reader.readBytes(5) // cursor flags and iteration count
-	if statement.longDataErr != nil {
-		return conn.refuseExecution(statement, statement.longDataErr)
+	nullBitmap, err := statement.readParameterTypes(reader)
+	if err = cmp.Or(refusal, statement.longDataErr, err); err == nil {
+		conn.parameters, err = statement.decodeParameters(reader, nullBitmap, conn.parameters[:0])
+		defer clear(conn.parameters)
 	}
-	conn.parameters, err = statement.decodeParameters(reader, conn.parameters[:0])
+	for index := 0; err == nil && index < len(conn.parameters); index++ {
+		parameter := &conn.parameters[index]
+		err = checkASCII(parameter.Bytes, conn.InputEncoding.requiresASCIIInput() && parameter.Kind == ParameterString)
+	}
 	if err != nil {
-		return conn.refuseExecution(statement, err)
-	}
-	defer clear(conn.parameters)
-	for _, parameter := range conn.parameters {
-		if err := checkASCII(parameter.Bytes, conn.InputEncoding.requiresASCIIInput() && parameter.Kind == ParameterString); err != nil {
-			return conn.refuseExecution(statement, err)
-		}
+		return conn.session.RefuseCommand(RefusedCommand{Text: statement.GetText()}, err)
 	}
 	conn.result.isBinary = true
 	return statement.Execute(conn.parameters)
-}
-
-// refuseExecution takes a nil statement for an unknown ID.
-func (conn *Conn) refuseExecution(statement *preparedStatement, cause error) error {
-	if statement == nil {
-		return conn.session.RefuseCommand(RefusedCommand{IsTruncated: true}, cause)
-	}
-	return conn.session.RefuseCommand(RefusedCommand{Text: statement.GetText()}, cause)
 }
 
 func (conn *Conn) storeLongData(reader *payloadReader) {

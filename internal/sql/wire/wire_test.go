@@ -206,6 +206,13 @@ func TestTemporalValuesRoundTrip(t *testing.T) {
 	}
 }
 
+func TestDatetimeParameterKeepsItsOffset(t *testing.T) {
+	for minutes, expected := range map[int16]string{300: "+05:00", 0: "+00:00", -210: "-03:30", -30: "-00:30"} {
+		encoded := appendFixed([]byte{0xea, 0x07, 3, 1, 12, 0, 0, 0, 0, 0, 0}, uint64(minutes), 2)
+		require.Equal(t, "2026-03-01 12:00:00"+expected, string(formatTemporal(encoded, TypeTimestamp)))
+	}
+}
+
 func FuzzDecodeLogin(f *testing.F) {
 	f.Add(append(appendFixed(nil, uint64(serverCapabilities), 8), strings.Repeat("\x00", 24)+"user\x00\x01xdb\x00plugin\x00\x04\x01a\x01b"...))
 	f.Fuzz(func(t *testing.T, payload []byte) {
