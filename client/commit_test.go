@@ -16,7 +16,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/internal/txn"
-	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
 
 func TestRepeatedExecHasTheFirstResult(t *testing.T) {
@@ -34,23 +33,19 @@ func TestRepeatedExecHasTheFirstResult(t *testing.T) {
 	require.EqualValues(t, keyReusedNumber, sqlclient.GetErrorNumber(err), err)
 }
 
-func TestLostReplyWithoutARequestRecordGivesTheIDOrAnError(t *testing.T) {
-	genesis := prooftest.NewGenesis(3, 1, 3)
-	prooftest.SetFormatVersion(genesis, 2)
-	f := newFixtureOnNetwork(t, sqltest.NewNetworkFromGenesis(t, genesis), 1)
-	f.servers[0].LosesOutcomes.Store(true)
-	result, err := f.Exec(t.Context(), "INSERT INTO counters (n) VALUES (MICROSECOND(NOW(6)))")
+func TestCommitWithoutARequestRecordIsNotConfirmedAsAStatement(t *testing.T) {
+	const insert = "INSERT INTO counters (n) VALUES (1)"
+	f := newFixture(t, 1)
+	f.servers[0].OmitsRequestRecords.Store(true)
+	first, err := f.ExecWithKey(t.Context(), "order", insert)
 	require.NoError(t, err)
-	require.EqualValues(t, 2, result.LastInsertID)
 
-	result, err = f.Exec(t.Context(), "UPDATE counters SET n = LAST_INSERT_ID(n + 1) WHERE id = 1")
-	require.NoError(t, err)
-	require.EqualValues(t, 1, result.LastInsertID)
-	f.requireCounter(1)
-
-	f.retryTimeout = time.Second // No repetition can reproduce the value.
-	_, err = f.Exec(t.Context(), "UPDATE counters SET n = LAST_INSERT_ID(FLOOR(RAND() * 2000000000)) WHERE id = 1")
+	f.retryTimeout = time.Second
+	_, err = f.ExecWithKey(t.Context(), "order", insert)
 	require.ErrorAs(t, err, new(*UnknownOutcomeError))
+	receipt, err := f.ResolveKey(t.Context(), "order")
+	require.NoError(t, err)
+	require.Equal(t, first.Receipt.Position, receipt.Position)
 }
 
 func TestPendingVoteIsAnErrorAfterALostReplyAndInARepetition(t *testing.T) {

@@ -114,7 +114,6 @@ func (write *keyedWrite) repeatStatement(ctx context.Context) error {
 		write.result.LastInsertID = repeated.LastInsertID
 		return markUnknownRetryable(err)
 	})
-	// Error 1440 for this call's own commit means that it has no request record, so its result is unknown.
 	if number := sqlclient.GetErrorNumber(err); err == nil || number == keyReusedNumber && write.result.WasCommittedEarlier || number == votePendingNumber {
 		return err
 	}

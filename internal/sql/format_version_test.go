@@ -3,27 +3,26 @@ package sql_test
 import (
 	"testing"
 
-	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/stretchr/testify/require"
+
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
 
-func TestVersion2RefusesForeignKeyChangesThatItCannotStoreOrProtect(t *testing.T) {
-	genesis := prooftest.NewGenesis(3, 1, 3)
-	prooftest.SetFormatVersion(genesis, 2)
-	network := sqltest.NewNetworkFromGenesis(t, genesis)
-	connections := partyConnections{1: network.StartNode(1, nil).OpenDB("foreign_key_checks=0")}
-	const addCascade = "ALTER TABLE berths ADD FOREIGN KEY (id) REFERENCES ports (id) ON DELETE CASCADE"
-	const createChild = "CREATE TABLE cranes (yard INT, FOREIGN KEY (yard) REFERENCES yards (id))"
-	connections.runStatements(t, []partyStatement{
-		{1, "CREATE TABLE ports (id INT PRIMARY KEY)", succeeds},
-		{1, "CREATE TABLE berths (id INT PRIMARY KEY, port INT, FOREIGN KEY (port) REFERENCES ports (id)) POLICY (APPEND ONLY)", succeeds},
-		{1, "INSERT INTO berths VALUES (1, 1)", sqlerror.CodeNoReferencedRow},
-		{1, "DROP TABLE ports", sqlerror.CodeNotSupported},
-		{1, "TRUNCATE ports", sqlerror.CodeNotSupported},
-		{1, createChild, sqlerror.CodeNotSupported},
-		{1, addCascade, sqlerror.CodeNotSupported},
-	})
-	network.Replay.ActivateFormat(3)
-	connections.runStatements(t, []partyStatement{{1, createChild, succeeds}, {1, addCascade, isVote}})
+func TestNetworkBelowVersion3ReadsAndWritesAfterAnActivation(t *testing.T) {
+	statements := []string{"CREATE TABLE ports (id INT PRIMARY KEY)", "INSERT INTO ports VALUES (1)", "CREATE USER clerk IDENTIFIED BY 'password of the clerk'"}
+	for _, version := range []uint32{1, 2} {
+		genesis := prooftest.NewGenesis(3, 1, 3)
+		prooftest.SetFormatVersion(genesis, version)
+		network := sqltest.NewNetworkFromGenesis(t, genesis)
+		db := network.StartNode(1, nil).OpenDB("")
+		for _, text := range statements {
+			_, err := db.Exec(text)
+			require.ErrorContains(t, err, "Error 1235", text)
+			require.ErrorContains(t, err, "propose activate-format", text)
+		}
+		require.Equal(t, "| 0 |\n", formatRows(db.Query("SELECT COUNT(*) FROM information_schema.tables WHERE table_name = 'ports'")))
+		network.Replay.ActivateFormat(3)
+		sqltest.ExecuteAll(t, db, statements...)
+	}
 }

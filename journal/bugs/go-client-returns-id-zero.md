@@ -7,4 +7,4 @@
 - **Cause:** The client ignored error 1440 of its own repetition.
 - **Fix:** The server derives more IDs. If it cannot, the client returns `UnknownOutcomeError`.
 - **Cost:** That error replaces a success.
-- **Test:** `TestLostReplyWithoutARequestRecordGivesTheIDOrAnError` in `client/commit_test.go`. The original reproduction passes.
+- **Test:** `TestCommitWithoutARequestRecordIsNotConfirmedAsAStatement` in `client/commit_test.go`. The original reproduction passes.

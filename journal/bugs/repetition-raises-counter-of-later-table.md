@@ -7,4 +7,4 @@
 - **Cause:** The repetition found the table by name in the current catalog.
 - **Fix:** It applies the option only if the name has the same table ID as when the schema change took effect, and warns otherwise.
 - **Cost:** One read of an earlier catalog if the schema has changed since. Before format version 3, a repetition does not complete the option after a later rename or rewrite.
-- **Test:** `TestRepetitionKeepsTheCounterOfALaterTable` and `TestRepetitionRaisesTheCounterAfterARewriteOrALaterAlteration` in `internal/sql/engine/repetition_counter_test.go`.
+- **Test:** `TestRepetitionKeepsTheCounterOfALaterTable` in `internal/sql/engine/repetition_counter_test.go`.

@@ -7,4 +7,4 @@
 - **Cause:** A repetition is answered from the record without planning, which is where privileges are checked.
 - **Fix:** The record names its account, and another account's repetition is planned first. The first account still gets its answer after a `REVOKE`. Without a record, a missing privilege on the rows gives error 1180 instead of 1440.
 - **Cost:** The account's name in each request record.
-- **Test:** `TestRepetitionByAnotherAccountNeedsItsPrivileges` and `TestCommitWithoutARecordIsNotRefutedByARevokedPrivilege` in `internal/sql/engine/request_test.go`.
+- **Test:** `TestRepetitionByAnotherAccountNeedsItsPrivileges` in `internal/sql/engine/request_test.go`.

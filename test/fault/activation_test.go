@@ -13,7 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-var activationFaultCount = flag.Int("activation-faults", len(activationFaultKinds), "number of faults to inject in networks that start at format version 1")
+var activationFaultCount = flag.Int("activation-faults", len(activationFaultKinds), "number of faults to inject in networks that start at format version 3")
 
 var activationFaultKinds = []faultKind{
 	{"cut off one sibling", 0, (*round).cutOffSibling},
@@ -22,18 +22,9 @@ var activationFaultKinds = []faultKind{
 	{"cut off one sibling", 0, (*round).cutOffSibling},
 }
 
-// With three replica nodes and version 2, a reply no longer waits for the slowest sibling.
 func TestGuaranteesHoldDuringAnActivation(t *testing.T) {
-	runActivationScenario(t, proof.FormatVersion)
-}
-
-func TestGuaranteesHoldDuringTheActivationOfVersion2(t *testing.T) {
-	runActivationScenario(t, 2)
-}
-
-func runActivationScenario(t *testing.T, version uint32) {
 	runScenario(t, scenario{
-		faultCount: *activationFaultCount, extraKinds: activationFaultKinds, conflictWindowWrites: 1000, activatedVersion: version,
+		faultCount: *activationFaultCount, extraKinds: activationFaultKinds, conflictWindowWrites: 1000, activatedVersion: proof.FormatVersion,
 		topologies: []cluster.Topology{{PartyCount: 1, ReplicaCount: 3, LogNodeCount: 3}, {PartyCount: 2, ReplicaCount: 3, LogNodeCount: 3}},
 	})
 }

@@ -44,7 +44,7 @@ type scenario struct {
 	cacheMiB             int
 	// historyRetention applies to every replica node but one.
 	historyRetention nodeconfig.Retention
-	// If activatedVersion is not 0, the network starts at format version 1 and activates it.
+	// If activatedVersion is not 0, the network starts at format version 3, the oldest that accepts writes, and activates it.
 	activatedVersion uint32
 	usesConstraints  bool
 }
@@ -139,7 +139,7 @@ func prepareNetwork(t *testing.T, tested scenario, index int) cluster.Options {
 		EditGenesis: func(genesis *proof.Genesis) {
 			genesis.Limits.ConflictWindowWrites, genesis.Limits.SchemaStepRows = tested.conflictWindowWrites, 4
 			if tested.activatedVersion != 0 {
-				genesis.Version, genesis.Limits = 1, genesis.Limits.ConvertToVersion(1)
+				genesis.Version, genesis.Limits = 3, genesis.Limits.ConvertToVersion(3)
 			}
 		},
 		EditConfig: func(nodeName string, config *nodeconfig.Config) {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
-	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
@@ -60,7 +59,7 @@ func (session *Session) executeDDL(statement *parse.Statement) error {
 		return err
 	}
 	session.recordUnvalidatedTables(planned)
-	return session.setNextAutoIncrement(planned, "AUTO_INCREMENT = %d was not applied: the next value is %d, because lower ones are used or reserved")
+	return session.warnOfUnappliedAutoIncrement(planned)
 }
 
 // checkVotes takes the commit of a schema statement, whose count is that of the missing votes.
@@ -72,63 +71,8 @@ func checkVotes(commit Commit) error {
 		commit.Position, commit.AffectedRows)
 }
 
-// finishRepeatedDDL does what follows the commit of a schema statement, because the first attempt may have ended before that.
-func (session *Session) finishRepeatedDDL(statement *parse.Statement, committedCommands []txbody.Command) error {
-	planned, err := ddl.PlanAutoIncrement(statement.Tree, session.database)
-	if err := cmp.Or(checkVotes(session.statement.commit), err); err != nil || planned.NextAutoIncrement == 0 {
-		return err
-	}
-	if name := planned.Table; session.checkTablePrivilege(account.Create, name.Database, name.Table) != nil {
-		if err := session.checkTablePrivilege(account.Alter, name.Database, name.Table); err != nil {
-			return err
-		}
-	}
-	commit := session.statement.commit
-	if isSame, err := session.namesCommittedTable(planned.Table, commit); err != nil {
-		return newUnappliedCounterError(commit, planned.NextAutoIncrement, err)
-	} else if !isSame {
-		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, "AUTO_INCREMENT = %d was not applied again: table '%s' was dropped, renamed or replaced after position %d",
-			planned.NextAutoIncrement, planned.Table.Table, commit.Position))
-		return nil
-	}
-	planned.Commands = committedCommands
-	return session.setNextAutoIncrement(planned, "The statement with AUTO_INCREMENT = %d has already committed, and the next value is now %d")
-}
-
-// namesCommittedTable reports whether name has the same table ID as when the schema change of commit took effect.
-func (session *Session) namesCommittedTable(name ddl.Name, commit Commit) (bool, error) {
-	store, height := session.engine.node.Store(), commit.Height
-	snapshot := store.Snapshot()
-	if _, hadJob, err := catalog.ReadJobResult(snapshot.GetData, commit.Position); err != nil {
-		return false, err
-	} else if hadJob {
-		height = ledgerdb.FindJobEndHeight(snapshot, commit.Position)
-	}
-	current := snapshot.Catalog().FindTable(name.Database, name.Table)
-	if current == nil || current.SchemaHeight <= height {
-		return current != nil, nil
-	}
-	earlier, err := store.SnapshotAt(height)
-	if err != nil {
-		return false, err
-	}
-	committed := earlier.Catalog().FindSchema(name.Database, name.Table)
-	return committed != nil && committed.ID == current.Schema.ID, nil
-}
-
-func newUnappliedCounterError(commit Commit, requested uint64, cause error) error {
-	return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The schema change committed at position %d, but AUTO_INCREMENT = %d may not be applied: %v", commit.Position, requested, cause)
-}
-
-func hasAutoIncrementOption(command txbody.Command) bool {
-	creation, _ := command.(txbody.CreateTable)
-	alteration, _ := command.(txbody.AlterTable)
-	return creation.NextAutoIncrement != 0 || alteration.NextAutoIncrement != 0
-}
-
-// setNextAutoIncrement applies the table option AUTO_INCREMENT if no command has, as before format version 3.
-// It warns unless its value is the next one. warningFormat takes both values.
-func (session *Session) setNextAutoIncrement(planned *ddl.Plan, warningFormat string) error {
+// warnOfUnappliedAutoIncrement warns unless the value of the table option AUTO_INCREMENT, if any, is the next one.
+func (session *Session) warnOfUnappliedAutoIncrement(planned *ddl.Plan) error {
 	node, requested := session.engine.node, planned.NextAutoIncrement
 	schema := node.Store().Snapshot().Catalog().FindSchema(planned.Table.Database, planned.Table.Table)
 	if schema == nil || requested == 0 {
@@ -138,16 +82,9 @@ func (session *Session) setNextAutoIncrement(planned *ddl.Plan, warningFormat st
 		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, "AUTO_INCREMENT = %d was not applied: table '%s' has no AUTO_INCREMENT column", requested, schema.Name))
 		return nil
 	}
-	if requested > 1 && !slices.ContainsFunc(planned.Commands, hasAutoIncrementOption) {
-		if err := node.ObserveAutoIncrement(session.Context(), schema.ID, requested-1); err != nil && session.statement.commit.Position != 0 {
-			return newUnappliedCounterError(session.statement.commit, requested, err)
-		} else if err != nil {
-			return err
-		}
-	}
 	next, err := node.PeekAutoIncrement(schema.ID)
 	if err == nil && next > requested {
-		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, warningFormat, requested, next))
+		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, "AUTO_INCREMENT = %d was not applied: the next value is %d, because lower ones are used or reserved", requested, next))
 	}
 	return err
 }

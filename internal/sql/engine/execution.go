@@ -46,8 +46,6 @@ type execution struct {
 	// assignedID is the argument of LAST_INSERT_ID(expression), or 0.
 	assignedID    uint64
 	hasAssignedID bool
-	// trialNumber is 0, except in the later trial runs of a bodyComparison.
-	trialNumber int
 
 	// ctx and scratch format the values of a result set.
 	ctx     scalar.Context

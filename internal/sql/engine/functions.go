@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"math"
-	"strconv"
 	"strings"
 	"time"
 
@@ -48,25 +47,25 @@ var sessionFunctions = map[functionKey]sessionFunction{
 	{"database", 0}: currentDatabase, {"schema", 0}: currentDatabase,
 
 	{"version", 0}:        newProperty(nameType, func(*Session) table.Value { return table.NewString(ServerVersion) }),
-	{"connection_id", 0}:  newProperty(scalar.UnsignedType, func(session *Session) table.Value { return table.NewUint(uint64(session.id)) }).varyInTrials(),
+	{"connection_id", 0}:  newProperty(scalar.UnsignedType, func(session *Session) table.Value { return table.NewUint(uint64(session.id)) }),
 	{"found_rows", 0}:     newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewInt(int64(session.foundRowCount)) }),
 	{"row_count", 0}:      newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewInt(session.affectedRowCount) }),
 	{"last_insert_id", 0}: newProperty(scalar.UnsignedType, func(session *Session) table.Value { return table.NewUint(session.lastInsertID) }),
 	{"last_insert_id", 1}: {resultType: scalar.UnsignedType, stability: scalar.Volatile, compute: assignLastInsertID},
 	{"sleep", 1}:          {resultType: scalar.IntegerType, stability: scalar.Volatile, compute: sleepSeconds},
 
-	{"ledger_height", 0}:   newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewInt(int64(session.getHeight())) }).varyInTrials(),
+	{"ledger_height", 0}:   newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewInt(int64(session.getHeight())) }),
 	{"ledger_is_stale", 0}: newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewBool(session.statement.isStale) }),
 	{"current_party_id", 0}: {resultType: scalar.IntegerType, needsLedger: true, compute: func(execution *execution, _ []table.Value) (table.Value, error) {
 		return table.NewInt(int64(execution.session.engine.node.Party())), nil
 	}},
-	{"last_receipt", 0}: sessionFunction{resultType: documentType, needsLedger: true, compute: func(execution *execution, _ []table.Value) (table.Value, error) {
+	{"last_receipt", 0}: {resultType: documentType, needsLedger: true, compute: func(execution *execution, _ []table.Value) (table.Value, error) {
 		position, err := execution.session.waitForLastPosition()
 		if err != nil {
 			return table.Value{}, err
 		}
 		return execution.session.readReceipt(position)
-	}}.varyInTrials(),
+	}},
 	{"ledger_receipt", 1}:  {resultType: documentType, needsLedger: true, compute: computeReceipt},
 	{"ledger_digest", 1}:   {resultType: optionalName, needsLedger: true, compute: computeDigest},
 	{"ledger_outcome", 1}:  {resultType: documentType, stability: scalar.Volatile, needsLedger: true, compute: computeOutcome},
@@ -146,19 +145,6 @@ func (function sessionFunction) evaluateCall(ctx *scalar.Context, node *scalar.E
 		return ctx.Fail(err)
 	}
 	return result
-}
-
-// varyInTrials is for a function whose result can differ between the attempts at one request. Each later
-// trial run of a bodyComparison gets another result.
-func (function sessionFunction) varyInTrials() sessionFunction {
-	varied := function
-	varied.compute = func(execution *execution, arguments []table.Value) (table.Value, error) {
-		if execution.trialNumber == 0 {
-			return function.compute(execution, arguments)
-		}
-		return function.resultType.Parse(strconv.Itoa(execution.trialNumber))
-	}
-	return varied
 }
 
 func assignLastInsertID(execution *execution, arguments []table.Value) (table.Value, error) {

@@ -20,7 +20,7 @@ const (
 )
 
 func TestTextStatementAfterAFailedPrepareAppliesOnce(t *testing.T) {
-	for version := uint32(1); version <= proof.FormatVersion; version++ {
+	for version := uint32(3); version <= proof.FormatVersion; version++ {
 		for _, testCase := range []struct {
 			text, expected string
 			openCount      int
@@ -39,12 +39,8 @@ func TestTextStatementAfterAFailedPrepareAppliesOnce(t *testing.T) {
 
 				retry := observer.connectClient("", mode, "SET idempotency_key = 'payment'")
 				retry.requireResult("error 1064", invalidIncrement, "2000-01-01")
-				if version < 3 {
-					retry.requireResult("error 1180", incrementText)
-				} else {
-					retry.requireResult("affected 1", incrementText)
-					retry.requireResult("affected 0", "COMMIT")
-				}
+				retry.requireResult("affected 1", incrementText)
+				retry.requireResult("affected 0", "COMMIT")
 				require.Equal(t, "1", observer.runStatement(selectAmount), "version=%d mode=%q text=%q", version, mode, testCase.text)
 			}
 		}
@@ -52,13 +48,11 @@ func TestTextStatementAfterAFailedPrepareAppliesOnce(t *testing.T) {
 }
 
 func TestKeyOfAFailedPrepareDoesNotConfirmAnotherWrite(t *testing.T) {
-	for version, expected := range map[uint32]string{1: "error 1180", 2: "error 1180", 3: "error 1440"} {
-		_, client := connectOrderClient(t, version)
-		require.Equal(t, "affected 1", client.runRequest("payment", incrementText))
-		client.runRequest("payment")
-		client.requireResult("error 1064", invalidIncrement, "2000-01-01")
-		client.requireResult(expected, incrementAmount+"DATE '2001-01-01'")
-	}
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	require.Equal(t, "affected 1", client.runRequest("payment", incrementText))
+	client.runRequest("payment")
+	client.requireResult("error 1064", invalidIncrement, "2000-01-01")
+	client.requireResult("error 1440", incrementAmount+"DATE '2001-01-01'")
 }
 
 func TestRollbackClearsTheKeyOfAFailedPrepare(t *testing.T) {
@@ -130,7 +124,7 @@ func TestUnrelatedWriteDoesNotCommitTheKeyOfAFailedNamedStatement(t *testing.T) 
 }
 
 func TestRefusedPrepareDoesNotFenceItsOwnSession(t *testing.T) {
-	for version := uint32(1); version <= proof.FormatVersion; version++ {
+	for version := uint32(3); version <= proof.FormatVersion; version++ {
 		network, first := connectOrderClient(t, version)
 		require.NotContains(t, first.runRequest("payment", "BEGIN", oversizedInsert), "error")
 		limited := connectLimitedSibling(t, network)

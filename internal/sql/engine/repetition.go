@@ -3,7 +3,6 @@ package engine
 import (
 	"slices"
 	"sync"
-	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -24,18 +23,12 @@ type earlierCommit struct {
 	Commit
 	key  string
 	body txbody.Body
-	// signedTime is the origin's clock when it submitted the commit.
-	signedTime time.Time
-	// record is nil if the body has none that the node can decrypt. writes then replaces it, from the first row-writing statement on.
+	// record is nil if the body has none that the node can decrypt, as before format version 3.
 	record *requestrecord.Record
-	writes *committedWrites
 	// matchedIndexes has the index in record of each of requestState.statements.
 	matchedIndexes []int
 	// hasMismatch says that the session's transaction is another request.
 	hasMismatch bool
-	// isAmbiguous says that the transaction has a statement whose rows, result or privileges vary between attempts, and that
-	// there is no record. A mismatch then does not show that it is another request.
-	isAmbiguous bool
 }
 
 // findEarlierCommit returns nil unless key has committed or the open transaction is a repetition.
@@ -83,7 +76,6 @@ func readEarlierCommit(node Node, position proof.Position) (*earlierCommit, erro
 		TransactionHash: batch.TransactionHashes[position-batch.Header.FirstPosition], Position: position, Height: height, AffectedRows: outcome.AffectedRows,
 	}}
 	submissionIndex, transactionIndex, _ := batch.LocateTransaction(position)
-	earlier.signedTime = batch.Submissions[submissionIndex].SignedTime.Time()
 	if earlier.body, err = txbody.Decode(batch.Submissions[submissionIndex].Transactions[transactionIndex].Body); err != nil {
 		return nil, err
 	}
@@ -92,31 +84,35 @@ func readEarlierCommit(node Node, position proof.Position) (*earlierCommit, erro
 
 func (earlier *earlierCommit) reportMismatch() error {
 	earlier.hasMismatch = true
-	if earlier.isAmbiguous {
-		return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The idempotency key already committed at position %d, and nothing was written again. That transaction has no request record, "+
-			"and its writes do not show whether it was this request. If the key belongs to this request, LEDGER_OUTCOME returns its receipt", earlier.Position)
-	}
-	if earlier.record != nil && earlier.record.IsIncomplete() {
-		return earlier.newUncomparedError(sqlerror.NewError(sqlerror.CodeUnknownOutcome, "its record omits a statement that a node refused"))
-	}
-	relation := "was another request"
-	if earlier.record == nil {
-		relation = "has no record that shows it to be this request"
+	switch {
+	case earlier.record == nil:
+		return earlier.newUncomparedError(errNoRecord)
+	case earlier.record.IsIncomplete():
+		return earlier.newUncomparedError(errIncompleteRecord)
 	}
 	return sqlerror.NewError(sqlerror.CodeIdempotencyKeyReused,
-		"The idempotency key already committed at position %d, and that transaction %s; nothing was written", earlier.Position, relation)
+		"The idempotency key already committed at position %d, and that transaction was another request; nothing was written", earlier.Position)
 }
+
+// These are causes for newUncomparedError.
+var (
+	errLateKey          = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "the key was set after a write statement")
+	errNoRecord         = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "it has no readable request record, as before format version 3")
+	errIncompleteRecord = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "its record omits a statement that a node refused, or that preceded the key")
+)
 
 func (earlier *earlierCommit) newUncomparedError(cause error) error {
 	return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The idempotency key already committed at position %d, and LEDGER_OUTCOME returns its receipt. "+
-		"This node cannot compare the statement with that transaction: %s", earlier.Position, clienterror.Build(cause).Message)
+		"Nothing was written again. This node cannot compare the request with that transaction: %s", earlier.Position, clienterror.Build(cause).Message)
 }
 
 // beginRepetition fails if the client has already received results of its own for the transaction's writes.
 func (session *Session) beginRepetition(earlier *earlierCommit) error {
 	switch request := &session.request; {
-	case earlier.hasMismatch || request.hasUnrecordedStatement:
+	case earlier.hasMismatch:
 		return earlier.reportMismatch()
+	case request.hasUnrecordedStatement:
+		return earlier.newUncomparedError(errLateKey)
 	case request.earlier == nil && len(request.statements) > 0:
 		return earlier.newOverlapError()
 	}
@@ -149,10 +145,14 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 			session.Rollback()
 		}
 	}()
+	if earlier.record == nil {
+		session.request.key, session.request.earlier = earlier.key, earlier
+		return dml.Result{}, earlier.reportMismatch()
+	}
 	var recorded requestrecord.Statement
 	results := session.statementResults
 	// The account of the first attempt gets its answer even if it has lost a privilege since.
-	isAuthorized := earlier.record == nil || earlier.record.User == session.userName
+	isAuthorized := earlier.record.User == session.userName
 	err = session.runAttempt(true, isAutocommit, func(transaction *txn.Transaction) (err error) {
 		if !isAuthorized {
 			if isAuthorized, err = execution.checkRepetitionPrivileges(cached, earlier); err != nil {
@@ -163,15 +163,8 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 			return err
 		} else if transaction.Height() < earlier.Height {
 			return earlier.newOverlapError() // Later queries would miss the rows that this statement reports.
-		} else if earlier.record == nil && session.idempotency.suspension.isActive {
-			earlier.isAmbiguous = true // A trial run would confirm an unrelated write with the same changes.
-			return earlier.reportMismatch()
 		}
-		if earlier.record == nil {
-			recorded, err = execution.deriveResult(cached, earlier)
-		} else {
-			recorded, err = session.matchStatement(fingerprint, execution.text)
-		}
+		recorded, err = session.matchStatement(fingerprint, execution.text)
 		if err == nil && !isAuthorized {
 			return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The idempotency key already committed at position %d under another account, and nothing was written again. "+
 				"The schema has changed, so this account's privileges for the statement cannot be checked; repeat it under the first account", earlier.Position)
@@ -192,12 +185,12 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 		err = session.repeatCommit(earlier)
 	}
 	if err == nil && len(earlier.body.Commands) > 0 {
-		err = session.finishRepeatedDDL(cached.parsed, earlier.body.Commands)
+		err = checkVotes(session.statement.commit)
 	}
 	if err != nil {
 		return dml.Result{}, err
 	}
-	if earlier.record != nil && earlier.record.IsAutocommit {
+	if earlier.record.IsAutocommit {
 		return completeResult(recorded.Result, recorded.AssignedID, earlier.Commit), nil
 	}
 	return completeResult(recorded.Result, recorded.AssignedID, Commit{}), nil
@@ -236,8 +229,6 @@ func (earlier *earlierCommit) newRecordedError(code sqlerror.Code) error {
 func (session *Session) repeatCommit(earlier *earlierCommit) error {
 	if err := session.beginRepetition(earlier); err != nil {
 		return err
-	} else if earlier.isRefutedByBody(&session.request) {
-		return earlier.reportMismatch()
 	}
 	for index, matchedIndex := range earlier.matchedIndexes {
 		if recorded := &earlier.record.Statements[matchedIndex]; recorded.ErrorCode == 0 && recorded.IsUndone != session.request.statements[index].IsUndone {

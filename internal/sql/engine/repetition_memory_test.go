@@ -30,13 +30,6 @@ func TestRepetitionOfATransactionThatContinuedAfterTheMemoryLimit(t *testing.T) 
 	}
 }
 
-func TestUnrecordedTransactionThatContinuedAfterTheMemoryLimitHasAnUnknownOutcome(t *testing.T) {
-	network, unlimited := connectOrderClient(t, 2)
-	require.Equal(t, "affected 0; error 3170; affected 1; affected 0",
-		connectLimitedSibling(t, network).runRequest("payment", "BEGIN", oversizedInsert, "INSERT INTO payments VALUES (1)", "COMMIT"))
-	require.Equal(t, "affected 0; error 1180", unlimited.runRequest("payment", "BEGIN", oversizedInsert))
-}
-
 func TestRepetitionOfATransactionThatContinuedAfterARefusedPrepare(t *testing.T) {
 	deletion := "DELETE FROM orders WHERE id IN (?" + strings.Repeat(", 1", 30_000) + ")"
 	network, unlimited := connectOrderClient(t, proof.FormatVersion)

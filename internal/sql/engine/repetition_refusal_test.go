@@ -22,7 +22,7 @@ func connectLimitedSibling(t *testing.T, network *sqltest.Network) *client {
 }
 
 func TestMemoryLimitDoesNotReportACommittedRequestAsFailed(t *testing.T) {
-	for _, version := range []uint32{2, proof.FormatVersion} {
+	for _, version := range []uint32{3, proof.FormatVersion} {
 		network, first := connectOrderClient(t, version)
 		limited := connectLimitedSibling(t, network)
 		require.Equal(t, "error 3170", limited.runRequest("uncommitted", oversizedInsert))
@@ -55,14 +55,6 @@ func TestPreparedStatementLimitDoesNotReportACommittedRequestAsFailed(t *testing
 	client.requireResult("error 1180", insert, 1)
 }
 
-func TestMemoryLimitOfATrialRunIsAnUnknownOutcome(t *testing.T) {
-	const insert = "INSERT INTO payments SELECT COUNT(DISTINCT REPEAT(id, 100)) FROM orders"
-	network, first := connectOrderClient(t, 2)
-	first.connectClient("", oversizedInsert)
-	require.Equal(t, "affected 1", first.runRequest("count", insert))
-	require.Equal(t, "error 1180", connectLimitedSibling(t, network).runRequest("count", insert))
-}
-
 func TestMemoryLimitFencesAnEarlierAttempt(t *testing.T) {
 	network, first := connectOrderClient(t, proof.FormatVersion)
 	require.NotContains(t, first.runRequest("order", "BEGIN", oversizedInsert), "error")
@@ -79,7 +71,7 @@ func TestRepetitionOfAJobOverTheStorageQuotaHasAFinalError(t *testing.T) {
 }
 
 func TestRepetitionAssignsTheIDOfAFailedStatement(t *testing.T) {
-	for _, version := range []uint32{2, proof.FormatVersion} {
+	for _, version := range []uint32{3, proof.FormatVersion} {
 		_, first := connectOrderClient(t, version)
 		for range 2 {
 			require.Equal(t, "affected 0; error 1062; 77; affected 1; affected 0", first.connectClient("").runRequest("order", "BEGIN",

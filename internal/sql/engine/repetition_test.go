@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/assert"
@@ -42,7 +41,7 @@ func (client *client) runRequest(key string, statements ...string) string {
 }
 
 func TestRepetitionHasTheFirstResultsInEveryFormatVersion(t *testing.T) {
-	for version := uint32(1); version <= proof.FormatVersion; version++ {
+	for version := uint32(3); version <= proof.FormatVersion; version++ {
 		_, client := connectOrderClient(t, version)
 		for _, statements := range [][]string{
 			{"BEGIN", "INSERT IGNORE INTO orders (name) VALUES ('oak')", "INSERT INTO orders (name) VALUES ('birch')", "INSERT INTO orders () VALUES (), ()", "COMMIT"},
@@ -73,28 +72,9 @@ func TestRepetitionHasTheFirstResultsInEveryFormatVersion(t *testing.T) {
 	}
 }
 
-func TestCommitWithoutARecordRefusesWhatItsBodyDoesNotShow(t *testing.T) {
-	_, client := connectOrderClient(t, 2)
-	const nextAmount = "UPDATE orders SET amount = LAST_INSERT_ID(FLOOR(RAND() * 2000000000)) WHERE id = 1"
-	for first, second := range map[string]string{
-		"INSERT INTO payments VALUES (1)":           "INSERT INTO payments VALUES (2)",
-		"INSERT INTO payments VALUES (3)":           "DELETE FROM orders",
-		"INSERT INTO orders (name) VALUES ('elm')":  "INSERT INTO orders (name) VALUES ('fir')",
-		"UPDATE orders SET amount = 5 WHERE id = 1": "UPDATE orders SET amount = 5 WHERE id = 2",
-		"CREATE TABLE invoices (id INT)":            "CREATE TABLE receipts (id INT)",
-	} {
-		require.NotContains(t, client.runRequest(first, first), "error")
-		require.Equal(t, "error 1440", client.runRequest(first, second), second)
-	}
-	for _, text := range []string{nextAmount, "UPDATE orders SET amount = LAST_INSERT_ID(CONNECTION_ID()) WHERE id = 1"} {
-		require.NotContains(t, client.connectClient("").runRequest(text, text), "error")
-		require.Equal(t, "error 1180", client.connectClient("").runRequest(text, text), text)
-	}
-}
-
 func TestRepetitionSucceedsAfterItsTableIsReplaced(t *testing.T) {
 	const swap = "RENAME TABLE orders TO swapping, drafts TO orders, swapping TO drafts"
-	for version := uint32(1); version <= proof.FormatVersion; version++ {
+	for version := uint32(3); version <= proof.FormatVersion; version++ {
 		_, client := connectOrderClient(t, version)
 		client.requireResult("affected 0", "CREATE TABLE drafts LIKE orders")
 		for _, request := range []string{"INSERT INTO orders (amount) VALUES (7)", "TRUNCATE orders", swap} {
@@ -113,8 +93,8 @@ func registerFile(t *testing.T, name, content string) {
 	t.Cleanup(func() { mysql.DeregisterReaderHandler(name) })
 }
 
-func TestCommitWithoutARecordRepeatsSkippedFailedAndVolatileInserts(t *testing.T) {
-	_, client := connectOrderClient(t, 2)
+func TestRepetitionOfSkippedFailedAndVolatileInserts(t *testing.T) {
+	_, client := connectOrderClient(t, proof.FormatVersion)
 	registerFile(t, "names", "elm\nfir\n")
 	registerFile(t, "amounts", "8\n9\n")
 	client.requireResult("affected 1", "INSERT INTO payments VALUES (1)")
@@ -134,8 +114,8 @@ func TestCommitWithoutARecordRepeatsSkippedFailedAndVolatileInserts(t *testing.T
 	}
 }
 
-func TestCommitWithoutARecordRefusesAnotherDefinitionOrFile(t *testing.T) {
-	_, client := connectOrderClient(t, 2)
+func TestCommittedKeyRefusesAnotherDefinitionOrFile(t *testing.T) {
+	_, client := connectOrderClient(t, proof.FormatVersion)
 	registerFile(t, "first", "1\n2\n")
 	registerFile(t, "second", "1\n3\n")
 	for _, pair := range [][2]string{
@@ -155,7 +135,7 @@ func TestCommitWithoutARecordRefusesAnotherDefinitionOrFile(t *testing.T) {
 	require.Regexp(t, "error 1440$", client.runRequest("order", "BEGIN", "SAVEPOINT s", "INSERT INTO orders (name) VALUES ('fir')", "COMMIT"))
 }
 
-func TestCommitWithoutARecordRefusesAnotherInsertedRow(t *testing.T) {
+func TestCommittedKeyRefusesAnotherInsertedRow(t *testing.T) {
 	for _, test := range []struct{ name, keyType, template string }{
 		{"date", "DATE", "INSERT INTO entries VALUES ('2025-03-%d', 5)"},
 		{"datetime", "DATETIME", "INSERT INTO entries VALUES ('2025-03-%d 08:30:00', 5)"},
@@ -165,7 +145,7 @@ func TestCommitWithoutARecordRefusesAnotherInsertedRow(t *testing.T) {
 		{"uuid", "CHAR(36)", "INSERT INTO entries VALUES (UUID(), %d)"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			for version := uint32(1); version <= proof.FormatVersion; version++ {
+			for version := uint32(3); version <= proof.FormatVersion; version++ {
 				_, client := connectOrderClient(t, version)
 				client.requireResult("affected 0", "CREATE TABLE entries (id "+test.keyType+" PRIMARY KEY, amount INT)")
 				for range 2 {
@@ -178,23 +158,16 @@ func TestCommitWithoutARecordRefusesAnotherInsertedRow(t *testing.T) {
 	}
 }
 
-// connectStockClient returns a client of a network whose commits have no request record.
 func connectStockClient(t *testing.T) *client {
-	_, client := connectStockNetwork(t)
-	return client
-}
-
-func connectStockNetwork(t *testing.T) (*sqltest.Network, *client) {
-	network, client := connectOrderClient(t, 2)
-	network.Replay.Now = proof.NewTimestamp(time.Now())
-	return network, client.connectClient("",
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	return client.connectClient("",
 		"CREATE TABLE notes (id INT AUTO_INCREMENT PRIMARY KEY, content VARCHAR(40), order_id INT, FOREIGN KEY (order_id) REFERENCES orders (id) ON DELETE CASCADE)",
 		"CREATE TABLE events (content VARCHAR(40))",
 		"CREATE TABLE stock (id INT PRIMARY KEY, quantity INT, changed DATETIME(6) DEFAULT NOW(6) ON UPDATE NOW(6))",
 		"INSERT INTO stock SELECT id, 10, NOW() - INTERVAL 1 HOUR FROM orders UNION SELECT 3, 10, '2020-01-01'")
 }
 
-func TestCommitWithoutARecordRefusesAnotherChange(t *testing.T) {
+func TestCommittedKeyRefusesAnotherChange(t *testing.T) {
 	for _, pair := range [][2]string{
 		{"INSERT INTO payments VALUES (1)", "DELETE FROM payments WHERE id = 1"},
 		{"UPDATE stock SET quantity = 5 WHERE id = 1", "DELETE FROM stock WHERE id = 1"},
@@ -221,7 +194,7 @@ func TestCommitWithoutARecordRefusesAnotherChange(t *testing.T) {
 	}
 }
 
-func TestCommitWithoutARecordRepeatsDependentAndVariableWrites(t *testing.T) {
+func TestRepetitionOfDependentAndVariableWrites(t *testing.T) {
 	for name, statements := range map[string][]string{
 		"updated source": {"INSERT INTO notes (content) SELECT amount FROM orders WHERE id = 1", "UPDATE orders SET amount = 9 WHERE id = 1"},
 		"moved rows":     {"INSERT INTO payments SELECT id FROM stock", "DELETE FROM stock", "UPDATE payments SET id = id + 1 ORDER BY id DESC"},
@@ -262,7 +235,7 @@ func TestCommitWithoutARecordRepeatsDependentAndVariableWrites(t *testing.T) {
 	}
 }
 
-func TestCommitWithoutARecordAllowsAnOmittedInsert(t *testing.T) {
+func TestRepetitionMayOmitAnInsert(t *testing.T) {
 	client := connectStockClient(t)
 	const query, update, insert = "SELECT COUNT(*) FROM orders WHERE id = 9", "UPDATE orders SET amount = amount + 1 WHERE id = 9", "INSERT INTO notes (order_id) VALUES (9)"
 	require.Equal(t, "affected 0; 0; affected 1, id 9; affected 1, id 1; affected 1; affected 0",
@@ -361,20 +334,6 @@ func TestFileIsPartOfTheRequest(t *testing.T) {
 	for _, attempt := range []struct{ content, expected string }{{"1\n2\n", "affected 2"}, {"1\n2\n", "affected 2"}, {"3\n4\n", "error 1440"}} {
 		mysql.RegisterReaderHandler("payments", func() io.Reader { return strings.NewReader(attempt.content) })
 		require.Equal(t, attempt.expected, client.runRequest("import", "LOAD DATA LOCAL INFILE 'Reader::payments' INTO TABLE payments"))
-	}
-}
-
-func TestRepetitionAppliesTheAutoIncrementOption(t *testing.T) {
-	_, client := connectOrderClient(t, 2)
-	for name, text := range map[string]string{
-		"orders":   "ALTER TABLE orders ADD INDEX (amount), AUTO_INCREMENT = 500",
-		"invoices": "CREATE TABLE invoices (id INT AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT = 500",
-	} {
-		client.LosesOutcomes.Store(true)
-		require.Equal(t, "error 1180", client.connectClient("").runRequest(name, text))
-		client.LosesOutcomes.Store(false)
-		require.Equal(t, "affected 0", client.runRequest(name, text))
-		client.requireResult("affected 1, id 500", "INSERT INTO "+name+" () VALUES ()")
 	}
 }
 

@@ -143,10 +143,10 @@ func (execution *execution) describeStatement(fingerprint requestrecord.Fingerpr
 	return described
 }
 
-// computeRecordSize bounds the result of encryptRequest after one more statement. The session must have a transaction.
+// computeRecordSize bounds the result of encryptRequest after one more statement.
 func (session *Session) computeRecordSize() int {
 	const headerAndStatementBytes = 512
-	if session.idempotency.key == "" || !session.transaction.Rules().HasRequestRecords() {
+	if session.idempotency.key == "" {
 		return 0
 	}
 	return session.request.statementBytes + headerAndStatementBytes
@@ -165,7 +165,7 @@ func (session *Session) reserveRecord() {
 // encryptRequest returns txbody.Body.RequestRecord for the session's transaction.
 func (session *Session) encryptRequest() []byte {
 	key, request := session.idempotency.key, &session.request
-	if key == "" || !session.transaction.Rules().HasRequestRecords() {
+	if key == "" {
 		return nil
 	}
 	record := requestrecord.Record{User: session.userName, Statements: request.statements}
@@ -174,6 +174,8 @@ func (session *Session) encryptRequest() []byte {
 	}
 	if code := session.idempotency.omittedErrorCode; code != 0 {
 		record.MarkIncomplete(code)
+	} else if request.hasUnrecordedStatement {
+		record.MarkIncomplete(errLateKey.Code)
 	}
 	return session.engine.requestCipher.Encrypt(key, &record)
 }

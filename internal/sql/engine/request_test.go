@@ -50,14 +50,6 @@ func TestRepetitionByAnotherAccountNeedsItsPrivileges(t *testing.T) {
 	require.Equal(t, "affected 1, id 82", clerk.runRequest("own", update))
 }
 
-func TestCommitWithoutARecordIsNotRefutedByARevokedPrivilege(t *testing.T) {
-	_, admin := connectOrderClient(t, 2)
-	clerk := admin.connectUser("clerk", "INSERT")
-	require.Equal(t, "affected 1, id 3", clerk.runRequest("order", "INSERT INTO orders () VALUES ()"))
-	admin.requireResult("affected 0", "REVOKE INSERT ON orders FROM clerk")
-	require.Equal(t, "error 1180", clerk.runRequest("order", "INSERT INTO orders () VALUES ()"))
-}
-
 func TestWhiteSpaceInRowsIsNotPartOfTheRequest(t *testing.T) {
 	_, client := connectOrderClient(t, proof.FormatVersion)
 	for _, rows := range [][2]string{{"(-1)", "(- 1)"}, {"(-2),(-3)", "( -/* a */2 ) , (-\n3 # b\n)"}, {"(4),(5)", "(4),(5 )"}} {

@@ -19,6 +19,8 @@ const (
 	MaxAttempts = 10
 	// MaxSavepoints limits the savepoints of a transaction.
 	MaxSavepoints = 10_000
+	// oldestWrittenVersion is the lowest format version under which statements can write.
+	oldestWrittenVersion = 3
 )
 
 type transactionState struct {
@@ -157,6 +159,11 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 		return err
 	}
 	transaction := session.transaction
+	if isWrite {
+		if err := transaction.Rules().RequireVersion(oldestWrittenVersion, "a write"); err != nil {
+			return err
+		}
+	}
 	session.hasStaleSnapshot = isStale || session.hasStaleSnapshot && transaction.Height() < newestHeight
 	session.statement = statementState{hasSnapshot: true, height: transaction.Height(), isStale: session.hasStaleSnapshot}
 	if !transaction.IsReadOnly() {
@@ -240,9 +247,6 @@ func (session *Session) getAccessMode() string {
 func (session *Session) Rollback() {
 	session.closeTransaction()
 	session.releaseRecording()
-	if earlier := session.request.earlier; earlier != nil && earlier.writes != nil {
-		earlier.writes.trial.Close()
-	}
 	if session.hasWriteStatement {
 		session.idempotency = idempotencyState{}
 	}

@@ -31,6 +31,8 @@ type Node struct {
 	BeforeKeyedCommit atomic.Pointer[func() error]
 	// LosesOutcomes makes Commit report an unknown outcome after it has ordered the transaction.
 	LosesOutcomes atomic.Bool
+	// OmitsRequestRecords makes Commit order each body without its request record, as before format version 3.
+	OmitsRequestRecords atomic.Bool
 	// BeforeLock, if set, runs in place of the wait for each lock request.
 	BeforeLock atomic.Pointer[func() error]
 	// LacksCheckpoint makes ConfirmCommit and AppendReceipt fail, as on a node that is catching up.
@@ -86,6 +88,14 @@ func (simulated *Node) Commit(_ context.Context, request txn.CommitRequest) (txn
 		if err := (*hook)(); err != nil {
 			return txn.CommitResult{}, err
 		}
+	}
+	if simulated.OmitsRequestRecords.Load() {
+		body, err := txbody.Decode(request.Body)
+		if err != nil {
+			return txn.CommitResult{}, err
+		}
+		body.RequestRecord = nil
+		request.Body = body.AppendEncoding(nil)
 	}
 	ordered := simulated.network.Replay.CommitTransaction(proof.Transaction{
 		Party: simulated.party, User: request.User, IdempotencyKey: []byte(request.IdempotencyKey), Body: request.Body,
