@@ -60,8 +60,8 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	openLabeledPool := func(variable, value string) *sql.DB {
-		return openPool(config, nodes, func(driverConfig *mysql.Config) {
+	openLabeledPool := func(variable, value string, detectsHints bool) *sql.DB {
+		return openPool(config, &connector{monitor: nodes, detectsHints: detectsHints, configure: func(driverConfig *mysql.Config) {
 			if driverConfig.Params == nil {
 				driverConfig.Params = map[string]string{}
 			}
@@ -69,13 +69,13 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 			driverConfig.Params["ledger_label"], driverConfig.ColumnsWithAlias = "'table'", true
 			driverConfig.Params["autocommit"], driverConfig.Params[variable] = "1", value
 			driverConfig.InterpolateParams, driverConfig.MultiStatements = true, false
-		})
+		}})
 	}
 	return &Client{
 		monitor: nodes, retryTimeout: cmp.Or(config.RetryTimeout, DefaultRetryTimeout),
 		// Queries are retried without an idempotency key, so the server must refuse a write among them.
-		readPool:  openLabeledPool("transaction_read_only", "1"),
-		writePool: openLabeledPool("ledger_commit_result", "'receipt'"),
+		readPool:  openLabeledPool("transaction_read_only", "1", false),
+		writePool: openLabeledPool("ledger_commit_result", "'receipt'", true),
 	}, nil
 }
 
@@ -120,14 +120,15 @@ func (c *Client) runWithRetries(ctx context.Context, pool *sql.DB, attempt func(
 // session is a connection that one attempt has taken from a pool.
 type session struct {
 	*sql.Conn
-	node *sqlclient.Node
+	node          *sqlclient.Node
+	supportsHints bool
 }
 
 func acquireSession(ctx context.Context, pool *sql.DB) (acquired session, err error) {
 	acquired.Conn, err = pool.Conn(ctx)
 	if err == nil {
 		err = acquired.Raw(func(raw any) error {
-			acquired.node = raw.(*connection).node
+			acquired.node, acquired.supportsHints = raw.(*connection).node, raw.(*connection).supportsHints
 			return nil
 		})
 	} else if hasTransientCause(err) && errors.As(err, new(connectError)) {
@@ -171,6 +172,17 @@ func (s session) markRetryable(err error) error {
 		s.node.MarkStale()
 	}
 	return retryableError{err}
+}
+
+// applyHints returns the text to send for query. If that cannot carry hints, it first runs their statements and isApplied is true.
+func (s session) applyHints(ctx context.Context, hints sqlclient.Hints, query string) (text string, isApplied bool, _ error) {
+	text, preceding := hints.Apply(query, s.supportsHints)
+	for _, statement := range preceding {
+		if _, err := s.ExecContext(ctx, statement); err != nil {
+			return "", false, s.markRetryable(err)
+		}
+	}
+	return text, len(preceding) > 0, nil
 }
 
 // rejectStaleReply returns a retryable error if label is stale.

@@ -90,7 +90,13 @@ func (c *Client) ExecWithKey(ctx context.Context, key, query string, arguments .
 			return err
 		}))
 	}
-	return c.commitOnce(ctx, key, repeatAlways, func(conn session) (Result, error) { return conn.sendCommit(ctx, query, arguments...) })
+	return c.commitOnce(ctx, key, repeatAlways, func(conn session, hintedKey string) (Result, error) {
+		text, _, err := conn.applyHints(ctx, sqlclient.Hints{Key: hintedKey}, query)
+		if err != nil {
+			return Result{}, err
+		}
+		return conn.sendCommit(ctx, text, arguments...)
+	})
 }
 
 // FindReceipt returns the receipt of the transaction that committed with key, or nil if a current node has

@@ -30,11 +30,11 @@ func OpenDB(ctx context.Context, config Config) (*sql.DB, error) {
 	if err != nil {
 		return nil, err
 	}
-	return openPool(config, nodes, func(*mysql.Config) {}), nil
+	return openPool(config, &connector{monitor: nodes, configure: func(*mysql.Config) {}}), nil
 }
 
-func openPool(config Config, nodes *sqlclient.Monitor, configure func(*mysql.Config)) *sql.DB {
-	pool := sql.OpenDB(&connector{monitor: nodes, configure: configure})
+func openPool(config Config, source *connector) *sql.DB {
+	pool := sql.OpenDB(source)
 	pool.SetMaxOpenConns(config.getMaxConnections())
 	pool.SetMaxIdleConns(config.getMaxConnections())
 	return pool
@@ -43,6 +43,8 @@ func openPool(config Config, nodes *sqlclient.Monitor, configure func(*mysql.Con
 type connector struct {
 	monitor   *sqlclient.Monitor
 	configure func(*mysql.Config)
+	// detectsHints makes each connection ask its node, because a node of the previous release ignores hints.
+	detectsHints bool
 }
 
 func (*connector) Driver() driver.Driver { return &mysql.MySQLDriver{} }
@@ -97,6 +99,12 @@ func (c *connector) connectToNode(ctx context.Context, target *sqlclient.Node) (
 		return nil, err
 	}
 	conn.driverConn = opened.(driverConn)
+	if c.detectsHints {
+		_, err = conn.ExecContext(ctx, sqlclient.HintsQuery, nil)
+		if conn.supportsHints, err = sqlclient.InterpretHintsQuery(err); err != nil {
+			return nil, errors.Join(err, conn.Close())
+		}
+	}
 	return conn, nil
 }
 
@@ -119,6 +127,7 @@ type connection struct {
 	node            *sqlclient.Node
 	resetTime       time.Time
 	stopSocketWatch func() bool
+	supportsHints   bool
 }
 
 // ResetSession is called before the pool reuses the connection. driver.ErrBadConn replaces it.

@@ -14,12 +14,17 @@ type keyedWrite struct {
 	key string
 	// isCallerKey says that earlier calls may have used key.
 	isCallerKey bool
-	attempt     func(session) (Result, error)
+	attempt     writeAttempt
+	// isFenced says that a lookup has answered that key did not commit.
+	isFenced bool
 
 	result Result
 	// isReceiptOnly says that result comes from a lookup, and not from the reply to the write.
 	isReceiptOnly bool
 }
+
+// writeAttempt runs a write once. hintedKey is its idempotency key, or empty if the session already has that.
+type writeAttempt func(conn session, hintedKey string) (Result, error)
 
 // repetitionRule says when a committed request is sent again, so that the server compares it and reports its result.
 type repetitionRule int
@@ -34,14 +39,17 @@ const (
 )
 
 // commitOnce calls attempt until it has a final outcome.
-func (c *Client) commitOnce(ctx context.Context, key string, rule repetitionRule, attempt func(session) (Result, error)) (_ Result, err error) {
+func (c *Client) commitOnce(ctx context.Context, key string, rule repetitionRule, attempt writeAttempt) (_ Result, err error) {
 	write := keyedWrite{Client: c, key: key, isCallerKey: key != "", attempt: attempt}
 	if !write.isCallerKey {
 		if write.key, err = c.generateKey(ctx); err != nil {
 			return Result{}, err
 		}
 	}
-	err = c.runWithKey(ctx, write.key, func(conn session) error { return write.runAttempt(ctx, conn) })
+	err = c.runWithRetries(ctx, c.writePool, func(conn session) error {
+		defer conn.Close()
+		return write.runAttempt(ctx, conn)
+	})
 	if write.isCallerKey && write.result.Receipt == nil {
 		err = write.settleEarlierCalls(ctx, err)
 	}
@@ -57,6 +65,14 @@ func (c *Client) commitOnce(ctx context.Context, key string, rule repetitionRule
 // runAttempt resolves an unknown outcome before it asks for a retry. The key alone would prevent a second
 // commit, but the application's code could see the first one's writes and report a failure.
 func (write *keyedWrite) runAttempt(ctx context.Context, conn session) (err error) {
+	// The server cannot tell whether a hint was sent before a fence that is newer than the connection's last reply.
+	hintedKey := write.key
+	if write.isCallerKey || write.isFenced {
+		if err := conn.setKey(ctx, write.key); err != nil {
+			return err
+		}
+		hintedKey = ""
+	}
 	if write.isCallerKey {
 		if receipt, err := conn.findReceipt(ctx); err != nil {
 			return err
@@ -64,12 +80,8 @@ func (write *keyedWrite) runAttempt(ctx context.Context, conn session) (err erro
 			write.result, write.isReceiptOnly = Result{Receipt: receipt, WasCommittedEarlier: true}, true
 			return nil
 		}
-		// A node of the second release removes the key at the COMMIT of findReceipt.
-		if err := conn.setKey(ctx, write.key); err != nil {
-			return err
-		}
 	}
-	write.result, err = write.attempt(conn)
+	write.result, err = write.attempt(conn, hintedKey)
 	if write.isCallerKey && write.result.Receipt != nil {
 		write.result.WasCommittedEarlier = conn.hasRepetitionNote(ctx)
 	}
@@ -80,6 +92,7 @@ func (write *keyedWrite) runAttempt(ctx context.Context, conn session) (err erro
 	conn.Close() // ResolveKey may need the pool's last connection.
 	receipt, err := write.ResolveKey(ctx, write.key)
 	if errors.Is(err, ErrNotCommitted) {
+		write.isFenced = true
 		return retryableError{fmt.Errorf("%w after: %s", err, unknown.Err.Error())}
 	} else if err != nil {
 		return &UnknownOutcomeError{Key: write.key, Err: errors.Join(unknown.Err, err)}
@@ -110,7 +123,7 @@ func (write *keyedWrite) settleEarlierCalls(ctx context.Context, cause error) er
 // repeatStatement has the server compare the statement with the committed one, and report its result.
 func (write *keyedWrite) repeatStatement(ctx context.Context) error {
 	err := write.runWithKey(ctx, write.key, func(conn session) error {
-		repeated, err := write.attempt(conn)
+		repeated, err := write.attempt(conn, "")
 		write.result.LastInsertID = repeated.LastInsertID
 		return markUnknownRetryable(err)
 	})

@@ -17,6 +17,8 @@ import (
 // Do not run COMMIT, ROLLBACK or schema statements in it: they would end it on the server.
 type Transaction struct {
 	session session
+	// hints start the transaction. Statements carry them until one succeeds, because a failed one may not have been read.
+	hints sqlclient.Hints
 	// lastRows is the previous statement's result, if it was a query.
 	lastRows *Rows
 	// failure is the error that ended the transaction. Later statements return it, because the
@@ -42,9 +44,9 @@ func (c *Client) RunTransactionWithKey(ctx context.Context, key string, run func
 }
 
 // newTransactionAttempt returns a function that calls run in a transaction and commits it.
-func newTransactionAttempt(ctx context.Context, run func(*Transaction) error) func(session) (Result, error) {
-	return func(conn session) (Result, error) {
-		if err := conn.runStatements(ctx, run); err != nil {
+func newTransactionAttempt(ctx context.Context, run func(*Transaction) error) writeAttempt {
+	return func(conn session, hintedKey string) (Result, error) {
+		if err := conn.runStatements(ctx, hintedKey, run); err != nil {
 			return Result{}, err
 		}
 		result, err := conn.sendCommit(ctx, "COMMIT")
@@ -56,20 +58,19 @@ func newTransactionAttempt(ctx context.Context, run func(*Transaction) error) fu
 }
 
 // runStatements leaves a transaction open only if it returns nil.
-func (s session) runStatements(ctx context.Context, run func(*Transaction) error) error {
-	transaction, hasSucceeded := &Transaction{session: s}, false
+func (s session) runStatements(ctx context.Context, hintedKey string, run func(*Transaction) error) error {
+	transaction, hasSucceeded := &Transaction{session: s, hints: sqlclient.Hints{Key: hintedKey, StartsTransaction: true}}, false
 	defer func() {
 		if !hasSucceeded { // also after a panic in run
 			_ = transaction.finishStatement()
 			s.rollBack(ctx)
 		}
 	}()
-	_, err := transaction.Exec(ctx, "BEGIN")
-	if err == nil {
-		err = run(transaction)
-	}
+	err := run(transaction)
 	if failure := transaction.finishStatement(); failure != nil {
 		return failure
+	} else if err == nil {
+		_, err = transaction.startStatement(ctx, "COMMIT")
 	}
 	hasSucceeded = err == nil
 	return err
@@ -82,12 +83,18 @@ func (s session) rollBack(ctx context.Context) {
 	}
 }
 
-// startStatement refuses to close an unread result, which would silently end the caller's loop over it.
-func (t *Transaction) startStatement() error {
+// startStatement returns the text to send for query. It refuses to close an unread result, which would silently end the caller's loop over it.
+func (t *Transaction) startStatement(ctx context.Context, query string) (text string, err error) {
 	if t.lastRows != nil && !t.lastRows.isClosed {
-		return errors.New("the result of the transaction's previous query is still open")
+		return "", errors.New("the result of the transaction's previous query is still open")
+	} else if err := t.finishStatement(); err != nil {
+		return "", err
 	}
-	return t.finishStatement()
+	text, isApplied, err := t.session.applyHints(ctx, t.hints, query)
+	if t.failure = err; isApplied {
+		t.hints = sqlclient.Hints{}
+	}
+	return text, err
 }
 
 // finishStatement closes the previous result and returns the error that ended the transaction, if any.
@@ -115,10 +122,14 @@ func isFileError(err error) bool {
 
 // Exec runs a statement that returns no rows.
 func (t *Transaction) Exec(ctx context.Context, query string, arguments ...any) (sql.Result, error) {
-	if err := t.startStatement(); err != nil {
+	text, err := t.startStatement(ctx, query)
+	if err != nil {
 		return nil, err
 	}
-	result, err := t.session.ExecContext(ctx, query, arguments...)
+	result, err := t.session.ExecContext(ctx, text, arguments...)
+	if err == nil {
+		t.hints = sqlclient.Hints{}
+	}
 	t.recordFailure(t.session.markRetryable(err))
 	if t.failure == nil {
 		t.failure = t.session.rejectStaleFailure(ctx, err)
@@ -132,11 +143,14 @@ func (t *Transaction) Exec(ctx context.Context, query string, arguments ...any) 
 }
 
 // Query runs a query. Close the result or read it to its end before the next statement.
-func (t *Transaction) Query(ctx context.Context, query string, arguments ...any) (_ *Rows, err error) {
-	if err := t.startStatement(); err != nil {
+func (t *Transaction) Query(ctx context.Context, query string, arguments ...any) (*Rows, error) {
+	text, err := t.startStatement(ctx, query)
+	if err != nil {
 		return nil, err
 	}
-	t.lastRows, err = t.session.queryWithLabel(ctx, query, arguments)
+	if t.lastRows, err = t.session.queryWithLabel(ctx, text, arguments); err == nil {
+		t.hints = sqlclient.Hints{}
+	}
 	if err == nil && t.lastRows.IsStale {
 		t.lastRows.Close()
 		t.lastRows, err = nil, t.session.rejectStaleReply(t.lastRows.Label)

@@ -65,6 +65,12 @@ type Conn struct {
 	receipt          []byte
 	columns          []string
 	stopContextWatch func() bool
+
+	// hints wait for the next statement. hintedTexts is nil until supportsHints is known.
+	hints           Hints
+	supportsHints   bool
+	hintedTexts     map[hintedQuery]string
+	hintedArguments []driver.Value
 }
 
 // Dial connects to dsn, which has go-sql-driver's form: user:password@tcp(host:port)/database.
@@ -120,9 +126,13 @@ func (c *Conn) Close() {
 	_ = c.conn.Close()
 }
 
+func (c *Conn) usesPreparedStatement(argumentCount int) bool {
+	return argumentCount > 0 && !c.options.UseTextProtocol
+}
+
 // prepareStatement returns nil if query is sent in the text protocol.
 func (c *Conn) prepareStatement(query string, argumentCount int) (driverStatement, error) {
-	if argumentCount == 0 || c.options.UseTextProtocol {
+	if !c.usesPreparedStatement(argumentCount) {
 		return nil, nil
 	}
 	if statement, ok := c.statements[query]; ok {
@@ -138,6 +148,10 @@ func (c *Conn) prepareStatement(query string, argumentCount int) (driverStatemen
 
 // Exec runs a statement and returns its affected-row count.
 func (c *Conn) Exec(query string, arguments ...driver.Value) (int64, error) {
+	query, arguments, err := c.applyHints(query, arguments)
+	if err != nil {
+		return 0, err
+	}
 	statement, err := c.prepareStatement(query, len(arguments))
 	if err != nil {
 		return 0, err
@@ -151,19 +165,28 @@ func (c *Conn) Exec(query string, arguments ...driver.Value) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	c.hints = Hints{}
 	return result.RowsAffected()
 }
 
 // OpenRows runs a statement. The caller closes the result before it uses the Conn again.
-func (c *Conn) OpenRows(query string, arguments ...driver.Value) (driver.Rows, error) {
+func (c *Conn) OpenRows(query string, arguments ...driver.Value) (rows driver.Rows, err error) {
+	if query, arguments, err = c.applyHints(query, arguments); err != nil {
+		return nil, err
+	}
 	statement, err := c.prepareStatement(query, len(arguments))
 	if err != nil {
 		return nil, err
 	}
 	if statement != nil {
-		return statement.Query(arguments)
+		rows, err = statement.Query(arguments)
+	} else {
+		rows, err = c.conn.Query(query, arguments)
 	}
-	return c.conn.Query(query, arguments)
+	if err == nil {
+		c.hints = Hints{}
+	}
+	return rows, err
 }
 
 // Query runs a statement and calls visit for each row, which is valid only during the call.

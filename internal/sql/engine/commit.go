@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
@@ -43,7 +44,7 @@ func (session *Session) commitTransaction() error {
 	transaction := session.transaction
 	if transaction == nil || !transaction.HasWrites() {
 		return nil
-	} else if err := session.checkKeyOwnership(); err != nil {
+	} else if err := cmp.Or(session.checkKeyOwnership(), session.checkMissingKey()); err != nil {
 		return err
 	}
 	transaction.SetIdempotencyHeight(session.idempotency.height)

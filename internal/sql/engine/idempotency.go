@@ -30,6 +30,8 @@ type idempotencyState struct {
 	// sent together with the SET, any time after the connection's previous reply.
 	nextHeight proof.Height
 	suspension keySuspension
+	// endsWithTransaction is set for the key of a hint, which no later transaction inherits.
+	endsWithTransaction bool
 	// omittedErrorCode, unless 0, is the error of a write statement that the request record omits, and that may succeed in another attempt.
 	omittedErrorCode sqlerror.Code
 }
@@ -53,10 +55,16 @@ func (session *Session) setIdempotencyKey(key string) error {
 
 // updateIdempotencyKey runs at the end of every statement. text is the statement, and err its result.
 func (session *Session) updateIdempotencyKey(text string, err error) {
+	if err != nil && !session.hasAppliedHints {
+		session.recordUnappliedHints(cmp.Or(session.statement.namedText, text), err)
+	}
 	if err != nil && session.idempotency.key != "" {
 		session.recordFailure(text, err)
 	} else if err != nil && session.isInTransaction() && parse.IsWriteStatement(text) {
 		session.hasWriteStatement = true // A key that is set later ends with this transaction.
+	}
+	if session.idempotency.endsWithTransaction && !session.isInTransaction() {
+		session.idempotency = idempotencyState{}
 	}
 	if (err != nil || session.conn.Status&wire.StatusMoreResults == 0) && !session.conn.HasBufferedInput() {
 		session.repliedHeight, session.idempotency.height = session.engine.node.Store().Height(), session.idempotency.nextHeight

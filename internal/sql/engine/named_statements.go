@@ -20,7 +20,7 @@ func (session *Session) findNamedStatement(name string) (*preparedStatement, err
 func (session *Session) dropNamedStatement(name string) {
 	name = strings.ToLower(name)
 	if prepared := session.namedStatements[name]; prepared != nil {
-		session.namedStatementSize -= len(name) + len(prepared.key.text)
+		session.namedStatementSize -= len(name) + len(prepared.text)
 		delete(session.namedStatements, name)
 	}
 }
@@ -56,7 +56,7 @@ func (execution *execution) executeNamedStatement(tree *ast.Execute) error {
 	if err != nil {
 		return err
 	}
-	defer func() { session.statement.namedText = prepared.key.text }() // Each attempt resets session.statement.
+	defer func() { session.statement.namedText = prepared.text }() // Each attempt resets session.statement.
 	for _, name := range tree.VarList {
 		stored := session.userVariables[foldVariableName(strings.TrimPrefix(name, "@"))]
 		parameter := scalar.Parameter{Value: stored.value}
@@ -64,6 +64,9 @@ func (execution *execution) executeNamedStatement(tree *ast.Execute) error {
 			parameter.Form = scalar.FormBinary
 		}
 		execution.template.Parameters = append(execution.template.Parameters, parameter)
+	}
+	if err := execution.applyPreparedHints(&prepared.hints); err != nil {
+		return err
 	}
 	cached := prepared.loadStatement(execution)
 	if cached.err != nil {

@@ -10,14 +10,14 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// stateHidingConn replaces the SQLSTATE of error 1180, after which the driver would close its connection.
+// stateHidingConn replaces each SQLSTATE of class 08, after which the driver would close its connection.
 type stateHidingConn struct{ net.Conn }
 
 func hideConnectionState(socket net.Conn) net.Conn { return stateHidingConn{socket} }
 
 func (conn stateHidingConn) Read(buffer []byte) (int, error) {
 	size, err := conn.Conn.Read(buffer)
-	return copy(buffer, bytes.ReplaceAll(buffer[:size], []byte("#08007"), []byte("#HY000"))), err
+	return copy(buffer, bytes.ReplaceAll(buffer[:size], []byte("#08"), []byte("#HY"))), err
 }
 
 func TestCommitWithoutARecordNamesItsPositionAndConfirmsNothing(t *testing.T) {

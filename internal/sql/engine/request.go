@@ -172,7 +172,7 @@ func (session *Session) encryptRequest() []byte {
 	if request.running != nil {
 		record.IsAutocommit, record.Statements = true, []requestrecord.Statement{request.running.describeStatement(request.runningFingerprint, nil)}
 	}
-	if code := session.idempotency.omittedErrorCode; code != 0 {
+	if code := cmp.Or(session.idempotency.omittedErrorCode, session.missingKeyCode); code != 0 {
 		record.MarkIncomplete(code)
 	} else if request.hasUnrecordedStatement {
 		record.MarkIncomplete(errLateKey.Code)

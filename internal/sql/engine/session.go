@@ -64,6 +64,8 @@ type sessionState struct {
 	namedStatementSize int
 	// unvalidatedTables are those of recordUnvalidatedTables.
 	unvalidatedTables []ddl.Name
+	// hasAppliedHints says that the running statement's transaction hints, if any, have taken effect.
+	hasAppliedHints bool
 	// holdsWriteLocks lasts from LOCK TABLES ... WRITE to UNLOCK TABLES or BEGIN.
 	holdsWriteLocks bool
 }
@@ -140,7 +142,7 @@ func (session *Session) Close() {
 
 // startStatement begins a statement. text is what SHOW PROCESSLIST shows.
 func (session *Session) startStatement(text string) {
-	session.statement = statementState{}
+	session.statement, session.hasAppliedHints = statementState{}, false
 	session.previousWarnings, session.warnings = session.warnings, nil
 	session.process.startStatement(text, session.parserOptions)
 }

@@ -68,6 +68,14 @@ func newStatement(database string, parsed *parse.Statement, err error) *statemen
 	return &statement{database: database, parsed: parsed}
 }
 
+// checkHints returns the statement's error, which includes a transaction hint other than those that were read.
+func (statement *statement) checkHints(hints *parse.TransactionHints) error {
+	if statement.err == nil && statement.parsed.TransactionHintCount != hints.CountComments() {
+		return parse.ErrMisplacedHint
+	}
+	return statement.err
+}
+
 func (statement *statement) listPlans() []*statementPlan {
 	if plans := statement.plans.Load(); plans != nil {
 		return *plans

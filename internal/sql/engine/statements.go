@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/sql/template"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -38,9 +39,14 @@ func (session *Session) Query(text string) error {
 }
 
 func (session *Session) executeFirstStatement(text string) (remainder string, err error) {
+	hints, err := session.applyTextHints(text)
+	if err != nil {
+		return "", err
+	}
 	execution, cache := session.acquireExecution(), &session.engine.statements
 	defer execution.release()
-	if scanned := &execution.template; scanned.Scan(text, session.parserOptions) && (scanned.Remainder == "" || session.conn.AllowsMultiStatements()) {
+	if scanned := &execution.template; scanned.Scan(text, session.parserOptions) && scanned.TransactionHintCount == hints.CountComments() &&
+		(scanned.Remainder == "" || session.conn.AllowsMultiStatements()) {
 		cached := cache.loadStatement(session.Context(), session.newStatementKey(table.NewBytes(scanned.Text).Text()))
 		if cached.err == nil && cached.parsed.ParameterCount == len(scanned.Parameters) {
 			if err := execution.reservePlan(text, scanned.MeasureRepeatedRows()); err != nil {
@@ -53,6 +59,9 @@ func (session *Session) executeFirstStatement(text string) (remainder string, er
 		}
 	}
 	execution.template.Reset()
+	if len(text) <= template.MaxLength {
+		text = hints.RemoveKey(text)
+	}
 	key := session.newStatementKey(text)
 	if err := execution.reservePlan(text, key.estimatePlanSize()); err != nil {
 		return "", err
@@ -60,6 +69,9 @@ func (session *Session) executeFirstStatement(text string) (remainder string, er
 	cached := cache.findStatement(key)
 	if cached == nil {
 		cached, remainder = session.parseFirstStatement(text)
+	}
+	if err := cached.checkHints(&hints); err != nil {
+		return "", err
 	}
 	session.announceRemainder(remainder)
 	return remainder, execution.executeStatement(cached)
@@ -94,7 +106,10 @@ func (session *Session) announceRemainder(remainder string) {
 // preparedStatement keeps the default database and the grammar of the time at which it was prepared.
 type preparedStatement struct {
 	session *Session
-	key     statementKey
+	// text is as the client sent it. key.text lacks the key of hints.
+	text  string
+	hints parse.TransactionHints
+	key   statementKey
 	// cached is weak, so that prepared statements cannot keep more plans in memory than the cache allows.
 	cached         weak.Pointer[statement]
 	planSize       int
@@ -118,15 +133,22 @@ func (session *Session) RefusePrepare(text string, cause error) error {
 }
 
 func (session *Session) prepareStatement(text string) (prepared *preparedStatement, err error) {
-	prepared = &preparedStatement{session: session, key: session.newStatementKey(text)}
+	hints, err := parse.ReadTransactionHints(text, session.parserOptions)
+	if err != nil {
+		return nil, err
+	}
+	prepared = &preparedStatement{session: session, text: text, hints: hints, key: session.newStatementKey(hints.RemoveKey(text))}
 	prepared.planSize = prepared.key.estimatePlanSize()
 	execution := session.acquireExecution()
 	defer execution.release()
 	cached := prepared.loadStatement(execution)
-	if cached.err != nil {
-		return nil, cached.err
+	if err := cached.checkHints(&hints); err != nil {
+		return nil, err
 	}
 	prepared.parameterCount = cached.parsed.ParameterCount
+	if hints.HasPlaceholder {
+		prepared.parameterCount++
+	}
 	if query, isQuery := cached.parsed.Tree.(ast.SelectStatement); isQuery && query.GetInto() == nil && !cached.parsed.DiscardsResult {
 		prepared.columns, err = execution.describeQuery(cached)
 	}
@@ -163,7 +185,7 @@ func (prepared *preparedStatement) loadStatement(execution *execution) *statemen
 	return cached
 }
 
-func (prepared *preparedStatement) GetText() string { return prepared.key.text }
+func (prepared *preparedStatement) GetText() string { return prepared.text }
 
 func (prepared *preparedStatement) ParameterCount() int { return prepared.parameterCount }
 
@@ -171,7 +193,7 @@ func (prepared *preparedStatement) Columns() []wire.Column { return prepared.col
 
 func (prepared *preparedStatement) Execute(parameters []wire.Parameter) error {
 	session := prepared.session
-	session.startStatement(prepared.key.text)
+	session.startStatement(prepared.text)
 	execution := session.acquireExecution()
 	defer execution.release()
 	for index := range parameters {
@@ -181,7 +203,11 @@ func (prepared *preparedStatement) Execute(parameters []wire.Parameter) error {
 		}
 		execution.template.Parameters = append(execution.template.Parameters, converted)
 	}
-	return session.finishStatement(execution.executeStatement(prepared.loadStatement(execution)))
+	err := execution.applyPreparedHints(&prepared.hints)
+	if err == nil {
+		err = execution.executeStatement(prepared.loadStatement(execution))
+	}
+	return session.finishStatement(err)
 }
 
 func convertParameter(parameter *wire.Parameter, zone *time.Location) (converted scalar.Parameter, isValid bool) {

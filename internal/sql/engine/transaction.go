@@ -39,6 +39,8 @@ type transactionState struct {
 	hasWriteStatement bool
 	// ownsSuspendedKey says that the failure that suspended the idempotency key occurred in this transaction.
 	ownsSuspendedKey bool
+	// missingKeyCode, unless 0, is the error of a statement whose hint for an idempotency key was not applied.
+	missingKeyCode sqlerror.Code
 	// hasWithheldThreshold says that a write read a row only to keep a threshold out of the ledger.
 	hasWithheldThreshold bool
 	request              requestState

@@ -38,7 +38,7 @@ func parseBatch(ctx context.Context, cursor *cursor) (statement *Statement, rema
 		return nil, "", cursor.err
 	}
 	cursor.advance()
-	verb := cursor.current
+	verb, hintCount := cursor.current, cursor.lexer.transactionHintCount
 	if !verb.matches("UPDATE") && !verb.matches("DELETE") && !verb.matches("INSERT") && !verb.matches("REPLACE") {
 		return nil, "", errBatchForm
 	}
@@ -46,6 +46,7 @@ func parseBatch(ctx context.Context, cursor *cursor) (statement *Statement, rema
 	if err != nil {
 		return nil, "", err
 	}
+	statement.TransactionHintCount += hintCount
 	statement.Batch = &Batch{RowCount: rowCount, Options: cursor.options}
 	if !statement.Batch.findTable(statement.Tree) || !statement.Batch.splitText(cursor) {
 		return nil, "", errBatchForm

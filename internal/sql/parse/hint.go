@@ -18,7 +18,8 @@ var timeoutHintPattern = regexp.MustCompile(`(?i)\b(?:MAX_EXECUTION_TIME\s*\(|SE
 // IsVariableHint reports whether the body of a comment sets Statement.HasVariableHint or Statement.Timeout in the
 // position of an optimizer hint.
 func IsVariableHint(body string) bool {
-	return strings.HasPrefix(body, "+") && (variableHintPattern.MatchString(body) || timeoutHintPattern.MatchString(body))
+	return strings.HasPrefix(body, "+") && (containsName(body, "SET_VAR") || containsName(body, "MAX_EXECUTION_TIME")) &&
+		(variableHintPattern.MatchString(body) || timeoutHintPattern.MatchString(body))
 }
 
 // readHint acts on the optimizer hint that follows keyword in text, if keyword starts a query or a write.

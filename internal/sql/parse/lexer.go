@@ -41,6 +41,8 @@ type lexer struct {
 	hasConditionalComment bool
 	isInsideExecutable    bool
 	hasUnterminatedText   bool
+	// transactionHintCount is the number of skipped comments that satisfy IsTransactionHint.
+	transactionHintCount int
 }
 
 // IsWordCharacter reports whether character can be part of a keyword, an unquoted identifier or a number.
@@ -111,6 +113,9 @@ func (lexer *lexer) skipComment(rest string) {
 	size := len("/*") + len(body) + len("*/")
 	code, isConditional := strings.CutPrefix(body, "!")
 	if !isConditional {
+		if IsTransactionHint(body) {
+			lexer.transactionHintCount++
+		}
 		lexer.offset += size
 		return
 	}

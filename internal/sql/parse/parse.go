@@ -67,6 +67,8 @@ type Statement struct {
 	ReadsHistory bool
 	// HasVariableHint is set by a SET_VAR hint that should change the effect of the statement. Text omits it.
 	HasVariableHint bool
+	// TransactionHintCount is the number of comments that satisfy IsTransactionHint, in any position. Text omits them.
+	TransactionHintCount int
 	// Timeout, unless 0, is from a hint such as MAX_EXECUTION_TIME. It replaces the session's max_execution_time.
 	Timeout time.Duration
 
@@ -214,6 +216,7 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 	}
 	statement.Text = applyEdits(text, first.offset, max(first.offset, previous.getEnd()), append(edits, editor.edits...))
 	statement.markPlaceholderView(text[:first.offset])
+	statement.TransactionHintCount = lexer.transactionHintCount
 	end := lexer.offset
 	for next := lexer.readToken(); next.kind != tokenEnd; next = lexer.readToken() {
 		if next.text != ";" {

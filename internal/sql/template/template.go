@@ -29,6 +29,8 @@ type Template struct {
 	RepeatedParameters []scalar.Parameter
 	// SavepointName, unless empty, replaces the name after SAVEPOINT in Text. ORMs generate a new one for each use.
 	SavepointName string
+	// TransactionHintCount is the number of comments that satisfy parse.IsTransactionHint. Text omits them.
+	TransactionHintCount int
 	// Remainder holds the statements after the first one.
 	Remainder string
 
@@ -97,7 +99,7 @@ func (template *Template) Reset() {
 	clear(template.Parameters)
 	clear(template.RepeatedParameters)
 	if len(template.Text) == 0 && template.RepeatedRowCount == 0 {
-		template.Parameters, template.input = template.Parameters[:0], ""
+		template.Parameters, template.input, template.TransactionHintCount = template.Parameters[:0], "", 0
 		return
 	}
 	clear(template.outerLevels[:cap(template.outerLevels)])

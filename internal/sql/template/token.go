@@ -51,6 +51,9 @@ func (template *Template) scanToken() bool {
 	case strings.HasPrefix(template.input, "/*"):
 		comment, suffix, isTerminated := strings.Cut(template.input[len("/*"):], "*/")
 		template.skipInput(len(template.input) - len(suffix))
+		if parse.IsTransactionHint(comment) {
+			template.TransactionHintCount++
+		}
 		return isTerminated && !strings.HasPrefix(comment, "!") && !parse.IsVariableHint(comment)
 	case first == '#' || strings.HasPrefix(template.input, "-- "):
 		line, _, _ := strings.Cut(template.input, "\n")

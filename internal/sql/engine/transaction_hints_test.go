@@ -1,0 +1,125 @@
+package engine_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/sql/engine"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const hintedIncrement = " orders SET amount = amount + 1 WHERE id = 1"
+
+func (client *client) runStatements(statements ...string) string {
+	results := make([]string, len(statements))
+	for index, text := range statements {
+		results[index] = client.runStatement(text)
+	}
+	return strings.Join(results, "; ")
+}
+
+func TestHintedKeyIsTheSameRequestAsAnAssignedOne(t *testing.T) {
+	const hint, update = "/*+ IDEMPOTENCY_KEY('it''s') */", "UPDATE" + hintedIncrement
+	for _, test := range []struct{ hinted, plain []string }{
+		{[]string{"UPDATE " + hint + hintedIncrement}, []string{update}},
+		{[]string{"/* trace */ update/*+ NO_ICP(orders) idempotency_key( \"it's\" ) */" + hintedIncrement}, []string{"update" + hintedIncrement}},
+		{[]string{"WITH " + hint + " one AS (SELECT 1) " + update}, []string{"WITH one AS (SELECT 1) " + update}},
+		{[]string{"BEGIN " + hint, update, "COMMIT"}, []string{"BEGIN", update, "COMMIT"}},
+		{[]string{"START " + hint + " TRANSACTION", update, "COMMIT"}, []string{"BEGIN", update, "COMMIT"}},
+		{[]string{"START TRANSACTION " + hint, "UPDATE " + hint + hintedIncrement, "COMMIT"}, []string{"BEGIN", update, "COMMIT"}},
+		{[]string{"SET autocommit = 0", "UPDATE " + hint + hintedIncrement, "COMMIT"}, []string{"BEGIN", update, "COMMIT"}},
+		{[]string{"DO /*+ START_TRANSACTION() IDEMPOTENCY_KEY('it''s') */ 0", update, "COMMIT"}, []string{"BEGIN", update, "COMMIT"}},
+		{[]string{"PREPARE s FROM \"UPDATE /*+ IDEMPOTENCY_KEY(?) */" + hintedIncrement + "\"", "SET @k = 'it''s'", "EXECUTE s USING @k"}, []string{update}},
+	} {
+		_, observer := connectOrderClient(t, proof.FormatVersion)
+		for range 2 {
+			client := observer.connectClient("", test.hinted...)
+			client.requireResult("", "SELECT @@idempotency_key")
+		}
+		require.NotContains(t, observer.connectClient("").runRequest("it's", test.plain...), "error", test.hinted)
+		assert.Equal(t, "1", observer.runStatement(selectAmount), test.hinted)
+		observer.requireResult("error 1440", "DELETE "+hint+" FROM orders")
+	}
+}
+
+func TestHintedKeysShareOnePlan(t *testing.T) {
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	for _, run := range []func(key string) string{
+		func(key string) string {
+			return client.runStatement("UPDATE /*+ IDEMPOTENCY_KEY('text" + key + "') */" + hintedIncrement)
+		},
+		func(key string) string { // An executable comment prevents a template.
+			return client.runStatement("UPDATE /*+ IDEMPOTENCY_KEY('plain" + key + "') */" + hintedIncrement + " /*! AND TRUE */")
+		},
+		func(key string) string {
+			return client.runStatement("UPDATE /*+ IDEMPOTENCY_KEY('literal"+key+"') */ orders SET amount = 1 + amount WHERE id = ?", 1)
+		},
+		func(key string) string {
+			return client.runStatement("UPDATE /*+ IDEMPOTENCY_KEY(?) */ orders SET amount = amount + ? WHERE id = ?", "parameter"+key, 1, 1)
+		},
+	} {
+		initialCount := client.plannedStatements.Load()
+		for index := range 20 {
+			require.Equal(t, "affected 1", run(fmt.Sprint(index/2)))
+		}
+		require.Equal(t, initialCount+1, client.plannedStatements.Load())
+	}
+	client.requireResult("40", selectAmount)
+}
+
+func TestHintThatWouldBeIgnoredIsRefused(t *testing.T) {
+	const hint = "/*+ IDEMPOTENCY_KEY('k') */"
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	for _, text := range []string{
+		hint + " UPDATE" + hintedIncrement, "UPDATE" + hintedIncrement + hint, "UPDATE /* first */" + hint + hintedIncrement, "UPDATE " + hint + hint + hintedIncrement,
+		"UPDATE /*+ IDEMPOTENCY_KEY('a') IDEMPOTENCY_KEY('b') */" + hintedIncrement, "UPDATE /*+ IDEMPOTENCY_KEY(k) */" + hintedIncrement,
+		"UPDATE /*+ IDEMPOTENCY_KEY('a*/b') */" + hintedIncrement, "UPDATE /*+ IDEMPOTENCY_KEY(?) */" + hintedIncrement, "UPDATE /*+ IDEMPOTENCY_KEYS('a') */" + hintedIncrement,
+		"SELECT " + hint + " 1", "COMMIT " + hint, "BATCH LIMIT 1 " + hint + " DELETE FROM orders", "BATCH LIMIT 1 DELETE " + hint + " FROM orders",
+		"DROP /*+ START_TRANSACTION() */ TABLE orders", "PREPARE s FROM \"DELETE FROM orders " + hint + "\"",
+	} {
+		assert.Equal(t, "error 1064", client.connectClient("").runStatement(text), text)
+	}
+	client.requireResult("error 1231", "UPDATE /*+ IDEMPOTENCY_KEY(?) */"+hintedIncrement, nil)
+	client.requireResult("error 1231", "UPDATE /*+ IDEMPOTENCY_KEY(?) */"+hintedIncrement, strings.Repeat("k", 256))
+	client.requireResult("0", selectAmount)
+}
+
+func TestHintedKeyBelongsOnlyToItsTransaction(t *testing.T) {
+	const update = "UPDATE" + hintedIncrement
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	for _, statements := range [][]string{
+		{"BEGIN /*+ IDEMPOTENCY_KEY('k') */", selectAmount, "COMMIT"}, {"BEGIN /*+ IDEMPOTENCY_KEY('k') */", "ROLLBACK"}, {"UPDATE /*+ IDEMPOTENCY_KEY('k') */ SET"},
+	} {
+		client.runStatements(statements...)
+		client.requireResult("", "SELECT @@idempotency_key")
+	}
+	require.Equal(t, "affected 0; affected 1; error 1568; error 1568; affected 0; 0", client.runStatements(
+		"BEGIN", update, "BEGIN /*+ IDEMPOTENCY_KEY('k') */", "DROP /*+ IDEMPOTENCY_KEY('k') */ TABLE payments", "ROLLBACK", selectAmount))
+	for range 2 {
+		require.Equal(t, "affected 0; 0; affected 0", client.runStatements("BEGIN", selectAmount, "DROP /*+ IDEMPOTENCY_KEY('k') */ TABLE payments"))
+	}
+}
+
+func TestTransactionStartsEvenIfItsFirstStatementFails(t *testing.T) {
+	const hints, update = "/*+ START_TRANSACTION() IDEMPOTENCY_KEY('k') */", "UPDATE" + hintedIncrement
+	oversized := "UPDATE " + hints + hintedIncrement + strings.Repeat(" ", engine.MaxPacketSize)
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	client = client.connectWrappedClient(hideConnectionState)
+	require.Equal(t, "error 1153; affected 1; error 1568; 0", client.runStatements(oversized, update, "COMMIT", selectAmount))
+	require.Equal(t, "error 1064; affected 1; affected 0; 0", client.runStatements("SELECT "+hints+" FROM", update, "ROLLBACK", selectAmount))
+	for range 2 {
+		require.Equal(t, "error 1153; affected 1; affected 0; 1", client.runStatements(oversized, "UPDATE "+hints+hintedIncrement, "COMMIT", selectAmount))
+	}
+}
+
+func TestHintedWriteThatMayPrecedeAFenceDoesNotCommit(t *testing.T) {
+	const update = "UPDATE /*+ IDEMPOTENCY_KEY('k') */" + hintedIncrement
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	client.FencesLookedUpKeys.Store(true)
+	client.connectClient("").requireResult("not_committed", "SELECT LEDGER_OUTCOME('k')")
+	require.Equal(t, "error 1213; affected 1; 1", client.runStatements(update, update, selectAmount))
+}
