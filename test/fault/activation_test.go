@@ -15,11 +15,11 @@ import (
 
 var activationFaultCount = flag.Int("activation-faults", len(activationFaultKinds), "number of faults to inject in networks that start at format version 3")
 
-var activationFaultKinds = []faultKind{
-	{"cut off one sibling", 0, (*round).cutOffSibling},
-	{"kill during the activation", 0, (*round).killDuringActivation},
-	{"pause one sibling", 0, func(r *round) any { return r.pauseNodes(r.drawSibling()) }},
-	{"cut off one sibling", 0, (*round).cutOffSibling},
+var activationFaultKinds = []Kind{
+	{"cut off one sibling", 0, (*Round).cutOffSibling},
+	{"kill during the activation", 0, (*Round).killDuringActivation},
+	{"pause one sibling", 0, func(r *Round) any { return r.pauseNodes(r.drawSibling()) }},
+	{"cut off one sibling", 0, (*Round).cutOffSibling},
 }
 
 func TestGuaranteesHoldDuringAnActivation(t *testing.T) {
@@ -29,32 +29,32 @@ func TestGuaranteesHoldDuringAnActivation(t *testing.T) {
 	})
 }
 
-func (r *round) drawSibling() []string { return r.drawNodes(r.replicas["party1"], 1) }
+func (r *Round) drawSibling() []string { return r.DrawNodes(r.replicas["party1"], 1) }
 
-func (r *round) cutOffSibling() any { return r.partitionNodes(r.drawSibling(), true, true) }
+func (r *Round) cutOffSibling() any { return r.partitionNodes(r.drawSibling(), true, true) }
 
 // killDuringActivation kills the log leader and a replica node while the proposal is being submitted. The submission is repeated until it succeeds.
-func (r *round) killDuringActivation() any {
-	arguments, binary := r.activationArguments, clustertest.BuildBinary(r.t, "cmd/vinterdb")
+func (r *Round) killDuringActivation() any {
+	arguments, binary := r.getProcesses().activationArguments, clustertest.BuildBinary(r.t, "cmd/vinterdb")
 	if arguments == nil {
 		return nil
 	}
-	r.activationArguments = nil
-	targets := append(r.findLeader(), r.drawSibling()...)
+	r.getProcesses().activationArguments = nil
+	targets := append(r.FindLeader(), r.drawSibling()...)
 	r.lookups.Go(func() {
 		for ctx := r.t.Context(); ctx.Err() == nil; time.Sleep(errorBackoff) {
 			if err := exec.CommandContext(ctx, binary, arguments...).Run(); err == nil {
-				r.logEvent("activated the latest format version")
+				r.LogEvent("activated the latest format version")
 				return
 			}
 		}
 	})
-	r.sleepUpTo(100 * time.Millisecond)
-	return r.terminateNodes(syscall.SIGKILL, targets)
+	r.SleepUpTo(100 * time.Millisecond)
+	return r.TerminateNodes(syscall.SIGKILL, targets)
 }
 
-func (s *session) waitForActivation(version uint32) {
-	for _, member := range s.network.Nodes {
-		s.network.WaitForStatus(member.Name, func(status httpapi.Status) bool { return status.FormatVersion == version })
+func (s *Session) waitForActivation(version uint32) {
+	for _, member := range s.Network.ListAllNodes() {
+		s.Network.WaitForStatus(member.Name, func(status httpapi.Status) bool { return status.FormatVersion == version })
 	}
 }

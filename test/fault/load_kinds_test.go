@@ -14,15 +14,15 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// loadFaultKinds are injected, besides faultKinds, in networks under heavy load.
-var loadFaultKinds = []faultKind{
-	{"clock skew of every verifier", 0.5, (*round).skewVerifierClocks},
-	{"kill during a sync point", 0.2, (*round).killDuringSyncPoint},
-	{"kill during catch-up", 0, (*round).killDuringCatchUp},
+// loadFaultKinds are injected, besides CommonKinds, in networks under heavy load.
+var loadFaultKinds = []Kind{
+	{"clock skew of every verifier", 0.5, (*Round).skewVerifierClocks},
+	{"kill during a sync point", 0.2, (*Round).killDuringSyncPoint},
+	{"kill during catch-up", 0, (*Round).killDuringCatchUp},
 }
 
-func (r *round) listRunningPartyNodes() []cluster.Node {
-	return slices.DeleteFunc(slices.Clone(r.network.Nodes), func(n cluster.Node) bool { return n.Role == proof.RoleLog || r.isSuspended[n.Name] })
+func (r *Round) listRunningPartyNodes() []cluster.Node {
+	return slices.DeleteFunc(r.Network.ListAllNodes(), func(n cluster.Node) bool { return n.Role == proof.RoleLog || r.isSuspended[n.Name] })
 }
 
 // isWritingSyncPoint reports whether the node has begun an index file that it has not yet committed.
@@ -32,22 +32,22 @@ func isWritingSyncPoint(member cluster.Node) bool {
 }
 
 // killDuringSyncPoint waits slightly longer than the 15 s after which any change causes a sync point.
-func (r *round) killDuringSyncPoint() any {
+func (r *Round) killDuringSyncPoint() any {
 	// A file that exists already may be left from an earlier crash.
 	candidates := slices.DeleteFunc(r.listRunningPartyNodes(), isWritingSyncPoint)
 	for deadline := time.Now().Add(17 * time.Second); len(candidates) > 0 && time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		if !slices.ContainsFunc(candidates, isWritingSyncPoint) {
 			continue
 		}
-		r.sleepUpTo(50 * time.Millisecond)
+		r.SleepUpTo(50 * time.Millisecond)
 		writing := slices.DeleteFunc(slices.Clone(candidates), func(n cluster.Node) bool { return !isWritingSyncPoint(n) })
 		if len(writing) == 0 {
 			continue
 		}
-		names := r.terminateNodes(syscall.SIGKILL, r.drawNodes(writing, 1+r.random.IntN(len(writing))))
+		names := r.TerminateNodes(syscall.SIGKILL, r.DrawNodes(writing, 1+r.Random.IntN(len(writing))))
 		for _, name := range names {
-			if isWritingSyncPoint(r.network.GetNode(name)) {
-				r.statistics.addCount("nodes killed with an incomplete sync point", 1)
+			if isWritingSyncPoint(r.Network.GetNode(name)) {
+				r.Statistics.AddCount("nodes killed with an incomplete sync point", 1)
 			}
 		}
 		return names
@@ -56,23 +56,23 @@ func (r *round) killDuringSyncPoint() any {
 }
 
 // killDuringCatchUp pauses a node to give it a backlog, and kills it soon after it has resumed.
-func (r *round) killDuringCatchUp() any {
+func (r *Round) killDuringCatchUp() any {
 	candidates := r.listRunningPartyNodes()
 	if len(candidates) == 0 {
 		return nil
 	}
-	names := r.drawNodes(candidates, 1)
-	require.NoError(r.t, r.network.SignalNodes(syscall.SIGSTOP, names...))
+	names := r.DrawNodes(candidates, 1)
+	require.NoError(r.t, r.Network.SignalNodes(syscall.SIGSTOP, names...))
 	time.Sleep(time.Second)
-	require.NoError(r.t, r.network.SignalNodes(syscall.SIGCONT, names...))
-	r.sleepUpTo(200 * time.Millisecond)
-	return r.terminateNodes(drawElement(r.random, []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}), names)
+	require.NoError(r.t, r.Network.SignalNodes(syscall.SIGCONT, names...))
+	r.SleepUpTo(200 * time.Millisecond)
+	return r.TerminateNodes(DrawElement(r.Random, []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}), names)
 }
 
 // skewVerifierClocks makes the log's timestamps look like the future, which justifies an alarm.
-func (r *round) skewVerifierClocks() any {
+func (r *Round) skewVerifierClocks() any {
 	const offset = -30 * time.Second
-	names := cluster.ListNames(r.network.ListNodes(proof.RoleVerifier))
+	names := cluster.ListNames(r.Network.ListNodes(proof.RoleVerifier))
 	for _, name := range names {
 		r.setClockOffset(name, offset)
 	}

@@ -13,14 +13,14 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// pruningFaultKinds are injected, besides faultKinds, in networks with a short retention.
-var pruningFaultKinds = []faultKind{
-	{"kill during pruning", 0.2, (*round).killDuringPruning},
-	{"kill during sealing", 0.1, (*round).killDuringSealing},
-	{"kill during a join", 0, (*round).killDuringJoin},
+// pruningFaultKinds are injected, besides CommonKinds, in networks with a short retention.
+var pruningFaultKinds = []Kind{
+	{"kill during pruning", 0.2, (*Round).killDuringPruning},
+	{"kill during sealing", 0.1, (*Round).killDuringSealing},
+	{"kill during a join", 0, (*Round).killDuringJoin},
 }
 
-func (r *round) listRunningReplicas() []cluster.Node {
+func (r *Round) listRunningReplicas() []cluster.Node {
 	return slices.DeleteFunc(r.listRunningPartyNodes(), func(n cluster.Node) bool { return n.Role != proof.RoleReplica })
 }
 
@@ -36,37 +36,37 @@ func waitForFile(candidates []cluster.Node, pattern string, timeout time.Duratio
 	return "", false
 }
 
-func (r *round) killDuringPruning() any {
+func (r *Round) killDuringPruning() any {
 	return r.killWriterOf(r.listRunningReplicas(), "state/logs/*.pruned.tmp")
 }
 
-func (r *round) killDuringSealing() any {
+func (r *Round) killDuringSealing() any {
 	return r.killWriterOf(r.listRunningPartyNodes(), "archive/*.tmp")
 }
 
 // killWriterOf waits for two sync points, each of which lets the nodes prune and seal further.
-func (r *round) killWriterOf(candidates []cluster.Node, pattern string) any {
+func (r *Round) killWriterOf(candidates []cluster.Node, pattern string) any {
 	name, found := waitForFile(candidates, pattern, 32*time.Second)
 	if !found {
 		return nil
 	}
-	r.sleepUpTo(10 * time.Millisecond)
-	return r.terminateNodes(syscall.SIGKILL, []string{name})
+	r.SleepUpTo(10 * time.Millisecond)
+	return r.TerminateNodes(syscall.SIGKILL, []string{name})
 }
 
-func (r *round) killDuringJoin() any {
+func (r *Round) killDuringJoin() any {
 	candidates := r.listRunningReplicas()
 	if len(candidates) == 0 {
 		return nil
 	}
-	joining := drawElement(r.random, candidates)
+	joining := DrawElement(r.Random, candidates)
 	r.isImpaired[joining.Name] = true
-	r.network.KillNodes(joining.Name)
+	r.Network.KillNodes(joining.Name)
 	require.NoError(r.t, os.RemoveAll(joining.DataDirectory))
-	require.NoError(r.t, r.network.StartNode(joining.Name))
+	require.NoError(r.t, r.Network.StartNode(joining.Name))
 	if _, found := waitForFile([]cluster.Node{joining}, "state.joining/join/plan", 10*time.Second); found {
-		r.statistics.addCount("nodes killed after the plan of a join", 1)
-		r.sleepUpTo(100 * time.Millisecond)
+		r.Statistics.AddCount("nodes killed after the plan of a join", 1)
+		r.SleepUpTo(100 * time.Millisecond)
 	}
-	return r.terminateNodes(syscall.SIGKILL, []string{joining.Name})
+	return r.TerminateNodes(syscall.SIGKILL, []string{joining.Name})
 }

@@ -2,12 +2,11 @@ package fault
 
 import (
 	"cmp"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,11 +17,10 @@ import (
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/test/fault/history"
 )
 
 var (
-	faultCount        = flag.Int("faults", len(faultKinds), "number of faults to inject")
+	faultCount        = flag.Int("faults", len(CommonKinds), "number of faults to inject")
 	faultsPerNetwork  = flag.Int("faults-per-network", 50, "number of faults after which a network's history is checked")
 	loadFaultCount    = flag.Int("load-faults", len(loadFaultKinds), "number of faults to inject under heavy load")
 	loadClientCount   = flag.Int("load-clients", 24, "number of clients without think time in each network under heavy load")
@@ -37,7 +35,7 @@ const completeNodeName = "party3-replica1"
 // scenario describes the networks of one test, which use its topologies in turn.
 type scenario struct {
 	faultCount, itemClientCount int
-	extraKinds                  []faultKind
+	extraKinds                  []Kind
 	topologies                  []cluster.Topology
 	// conflictWindowWrites is small enough for the workload to fill the window.
 	conflictWindowWrites int
@@ -80,42 +78,20 @@ func TestGuaranteesHoldAfterPowerLosses(t *testing.T) {
 
 func runScenario(t *testing.T, tested scenario) {
 	t.Parallel()
-	totals := newStatistics()
+	totals := NewStatistics()
 	t.Cleanup(func() { t.Logf("seed=%d\n%v", *seed, totals) })
 	for index := 0; index**faultsPerNetwork < tested.faultCount; index++ {
 		t.Run(fmt.Sprintf("network%02d", index), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(*seed, uint64(index)))
-			setupStatements := listSchemaStatements()
-			if tested.itemClientCount > 0 {
-				setupStatements = append(setupStatements, formatPaddingInsert())
-			}
-			if tested.usesConstraints {
-				setupStatements = append(setupStatements, constrainedTableDefinitions...)
-			}
-			s := newSession(t, prepareNetwork(t, tested, index), setupStatements, totals)
+			backend := newProcessBackend(t, prepareNetwork(t, tested, index))
+			s := NewSession(t, backend, Workload{ItemClientCount: tested.itemClientCount, UsesConstraints: tested.usesConstraints}, totals)
 			if tested.activatedVersion != 0 {
-				s.activationArguments = s.network.ApproveProposal("party1-replica1", "activate-format", fmt.Sprint(tested.activatedVersion))
+				backend.activationArguments = backend.ApproveProposal("party1-replica1", "activate-format", fmt.Sprint(tested.activatedVersion))
 			}
-			injector := newInjector(s, random, tested.extraKinds)
-			s.startClients(random.Uint64(), tested)
-			injector.injectFaults(min(*faultsPerNetwork, tested.faultCount-index**faultsPerNetwork))
+			s.InjectFaults(random, tested.extraKinds, slices.Concat(CommonKinds, tested.extraKinds), min(*faultsPerNetwork, tested.faultCount-index**faultsPerNetwork))
 			s.waitForActivation(cmp.Or(tested.activatedVersion, proof.FormatVersion))
-			s.stopClients()
-			s.readFinalState()
-			if tested.usesConstraints {
-				s.readFinalConstrainedRows()
-			}
-			s.logEvent("checking %d transactions, with at most %d receipts in one second", len(s.history.Transactions), computePeakReceiptRate(&s.history))
-			totals.addHistory(&s.history)
-			for _, violation := range history.Check(&s.history) {
-				t.Error(violation)
-			}
-			if t.Failed() {
-				content, err := json.Marshal(&s.history)
-				require.NoError(t, err)
-				require.NoError(t, os.WriteFile(filepath.Join(s.network.DataDirectory, "history.json"), content, 0o600))
-			}
+			s.CheckHistory(backend.DataDirectory)
 		})
 	}
 }

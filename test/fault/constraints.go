@@ -29,13 +29,13 @@ var rowQueries = map[history.RowAction]string{
 }
 
 // startConstraintClients starts two clients per party, which compete for a few unique values and parent rows.
-func (s *session) startConstraintClients(ctx context.Context, seed uint64) {
+func (s *Session) startConstraintClients(ctx context.Context, seed uint64) {
 	bodies := []func(*attempt) error{(*attempt).readConstrainedRows, (*attempt).changeConstrainedRow, (*attempt).changeConstrainedRow}
-	for _, party := range s.network.Genesis.Parties {
+	for _, party := range s.Network.ListParties() {
 		for _, timeout := range []time.Duration{shortClientTimeout, longClientTimeout} {
 			seed++
 			c := s.newClient(seed, timeout)
-			s.clients.Go(func() { c.runWorkload(ctx, s.replicas[party.Name], bodies, meanThinkTime/2) })
+			s.clients.Go(func() { c.runWorkload(ctx, s.replicas[party], bodies, meanThinkTime/2) })
 		}
 	}
 }
@@ -60,7 +60,7 @@ func (a *attempt) changeConstrainedRow() error {
 		return err
 	}
 	statement := &history.ConstrainedStatement{
-		Action: drawElement(a.random, []history.RowAction{history.InsertRow, history.UpdateRow, history.DeleteRow}),
+		Action: DrawElement(a.random, []history.RowAction{history.InsertRow, history.UpdateRow, history.DeleteRow}),
 		Table:  history.ConstrainedTable(a.random.IntN(int(history.ConstrainedTableCount))),
 		ID:     1 + a.random.Int64N(history.ConstrainedKeyCount), Value: 1 + a.random.Int64N(history.ConstrainedKeyCount),
 	}
@@ -68,21 +68,21 @@ func (a *attempt) changeConstrainedRow() error {
 	err := a.commit(fmt.Sprintf(rowQueries[statement.Action], constrainedTableNames[statement.Table], statement.ID, statement.Value))
 	switch number := sqlclient.GetErrorNumber(err); {
 	case number == duplicateKeyNumber || number == referencedParentNumber || number == missingParentNumber:
-		a.statistics.addCount(fmt.Sprint("constraint violations refused with error ", number), 1)
+		a.Statistics.AddCount(fmt.Sprint("constraint violations refused with error ", number), 1)
 		return errRolledBack
 	case err == nil && a.affectedRows == 0 && a.record.Receipt == nil:
 		a.record.ConstrainedStatement = nil
 	case err == nil:
-		a.statistics.addCount("commits on constrained tables", 1)
+		a.Statistics.AddCount("commits on constrained tables", 1)
 	}
 	return err
 }
 
 // readFinalConstrainedRows follows readFinalState, so every node has applied the last commit.
-func (s *session) readFinalConstrainedRows() {
+func (s *Session) readFinalConstrainedRows() {
 	c := s.newClient(0, clustertest.Timeout)
 	defer c.closeConnections()
-	for _, replica := range s.network.ListNodes(proof.RoleReplica) {
+	for _, replica := range s.Network.ListNodes(proof.RoleReplica) {
 		_, err := c.runTransaction(replica, (*attempt).readConstrainedRows)
 		require.NoError(s.t, err, replica.Name)
 	}

@@ -33,8 +33,8 @@ var itemBodies = []func(*attempt) error{
 
 // startItemClients starts clientCount clients without think time, spread over the replica nodes, one that writes in bulk,
 // and one that scans the table.
-func (s *session) startItemClients(ctx context.Context, seed uint64, clientCount int) {
-	replicas := s.network.ListNodes(proof.RoleReplica)
+func (s *Session) startItemClients(ctx context.Context, seed uint64, clientCount int) {
+	replicas := s.Network.ListNodes(proof.RoleReplica)
 	for index := range clientCount {
 		c := s.newClient(seed+uint64(index), longClientTimeout)
 		if c.random.IntN(8) == 0 {
@@ -64,13 +64,13 @@ func formatPaddingInsert() string {
 func (a *attempt) drawItemStatement(firstID, lastID, rowCount int64, actions ...history.ItemAction) history.ItemStatement {
 	first := firstID + a.random.Int64N(1+a.random.Int64N(lastID-firstID-rowCount+2))
 	return history.ItemStatement{
-		Action: drawElement(a.random, actions), First: first, Last: first + rowCount - 1,
-		Column: a.random.IntN(len(itemColumns)), Operand: (1 + a.random.Int64N(9)) * drawElement(a.random, []int64{-1, 1}),
+		Action: DrawElement(a.random, actions), First: first, Last: first + rowCount - 1,
+		Column: a.random.IntN(len(itemColumns)), Operand: (1 + a.random.Int64N(9)) * DrawElement(a.random, []int64{-1, 1}),
 	}
 }
 
 func (a *attempt) drawContendedStatement(actions ...history.ItemAction) history.ItemStatement {
-	return a.drawItemStatement(1, lastContendedID, drawElement(a.random, []int64{1, 1, 1, 4, 20, 100}), actions...)
+	return a.drawItemStatement(1, lastContendedID, DrawElement(a.random, []int64{1, 1, 1, 4, 20, 100}), actions...)
 }
 
 func formatItemStatement(statement history.ItemStatement) string {

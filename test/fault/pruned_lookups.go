@@ -22,7 +22,7 @@ type refusedLookup struct {
 
 // listLookupsThatNeedVerifier returns the pending lookups by hash that replica refuses because it has pruned history
 // and its party's verifier is impaired. They can settle only after the fault.
-func (r *round) listLookupsThatNeedVerifier(replica cluster.Node) (refused []*history.Transaction) {
+func (r *Round) listLookupsThatNeedVerifier(replica cluster.Node) (refused []*history.Transaction) {
 	if !r.isImpaired[replica.Party+"-verifier"] {
 		return nil
 	}
@@ -32,7 +32,7 @@ func (r *round) listLookupsThatNeedVerifier(replica cluster.Node) (refused []*hi
 		if transaction.Party == replica.Party && transactionHashPattern.MatchString(lookup.key) {
 			probes.Go(func() {
 				if r.needsPrunedHistory(replica, lookup.key) {
-					r.statistics.addCount("lookups by hash that needed an impaired verifier", 1)
+					r.Statistics.AddCount("lookups by hash that needed an impaired verifier", 1)
 					r.mutex.Lock()
 					defer r.mutex.Unlock()
 					refused = append(refused, transaction)
@@ -54,7 +54,7 @@ func (r *round) listLookupsThatNeedVerifier(replica cluster.Node) (refused []*hi
 }
 
 // needsPrunedHistory reports whether the first answer of replica other than "pending" is readthrough.ErrUnavailable.
-func (s *session) needsPrunedHistory(replica cluster.Node, hash string) bool {
+func (s *Session) needsPrunedHistory(replica cluster.Node, hash string) bool {
 	c := s.newClient(0, longClientTimeout)
 	defer c.closeConnections()
 	conn, err := c.getConnection(replica)
@@ -65,7 +65,7 @@ func (s *session) needsPrunedHistory(replica cluster.Node, hash string) bool {
 }
 
 // checkRefusedLookups fails if a node refused a lookup although it retained the transaction, or all history.
-func (s *session) checkRefusedLookups() {
+func (s *Session) checkRefusedLookups() {
 	for _, lookup := range s.refusedLookups {
 		assert.Positive(s.t, lookup.prunedHeight, "%s refused the lookup of %v with its whole history", lookup.nodeName, lookup.transaction)
 		if receipt := lookup.transaction.Receipt; receipt != nil {

@@ -130,7 +130,7 @@ func (a *attempt) readGroup(group, pastHeight int64) error {
 		asOfClause = fmt.Sprint("AS OF ", pastHeight)
 	}
 	lists := map[history.Key][]int64{}
-	query := fmt.Sprintf(drawElement(a.random, groupQueries), asOfClause, group, group*rowsPerGroup, (group+1)*rowsPerGroup)
+	query := fmt.Sprintf(DrawElement(a.random, groupQueries), asOfClause, group, group*rowsPerGroup, (group+1)*rowsPerGroup)
 	label, err := a.queryWithLabel(query, collectLists(lists))
 	if err != nil {
 		return err
@@ -168,7 +168,7 @@ func (a *attempt) mixListOperations() error {
 		case 2:
 			err = a.readGroup(a.drawGroup(), 0)
 		case 3, 4:
-			err = a.readAndAppend(a.drawKey(), drawElement(a.random, []string{"", "", " FOR UPDATE"}))
+			err = a.readAndAppend(a.drawKey(), DrawElement(a.random, []string{"", "", " FOR UPDATE"}))
 		default:
 			_, err = a.conn.Exec(a.formatUpsert(a.drawKey()))
 		}
@@ -197,7 +197,7 @@ func (a *attempt) appendInAutocommit() error {
 
 // sendDuplicate sends the write on a second connection, so that two attempts with one idempotency key are in flight.
 func (a *attempt) sendDuplicate() bool {
-	conn, err := a.newClient(0, shortClientTimeout).getConnection(drawElement(a.random, a.replicas[a.record.Party]))
+	conn, err := a.newClient(0, shortClientTimeout).getConnection(DrawElement(a.random, a.replicas[a.record.Party]))
 	if err == nil {
 		key, query := a.lookupKey, a.repeatableWrite
 		a.lookups.Go(func() {
@@ -241,7 +241,7 @@ func (a *attempt) transferMoney() error {
 }
 
 func (a *attempt) readBalances() error {
-	return a.readBalancesFrom(drawElement(a.random, []int64{0, history.InitialBalance}))
+	return a.readBalancesFrom(DrawElement(a.random, []int64{0, history.InitialBalance}))
 }
 
 func (a *attempt) readBalancesFrom(minimum int64) error {
@@ -269,7 +269,7 @@ func (a *attempt) changeReservation() error {
 	if len(ids) < history.ReservationLimit {
 		_, err = a.conn.Exec("INSERT INTO reservations VALUES (?)", a.record.ID)
 	} else {
-		_, err = a.conn.Exec("DELETE FROM reservations WHERE id = ?", drawElement(a.random, ids))
+		_, err = a.conn.Exec("DELETE FROM reservations WHERE id = ?", DrawElement(a.random, ids))
 	}
 	if err != nil {
 		return err

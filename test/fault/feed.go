@@ -22,17 +22,17 @@ type feedRow struct {
 }
 
 // followFeed moves its cursor to a random replica node, of any party, at least once a second.
-func (s *session) followFeed(ctx context.Context) {
+func (s *Session) followFeed(ctx context.Context) {
 	random := s.newClient(0, 0).random
 	for ; ctx.Err() == nil; time.Sleep(errorBackoff) {
 		requestContext, cancel := context.WithTimeout(ctx, time.Second)
-		_ = s.readFeed(requestContext, drawElement(random, s.network.ListNodes(proof.RoleReplica)), true, 1+random.IntN(200)) // Faults break streams.
+		_ = s.readFeed(requestContext, DrawElement(random, s.Network.ListNodes(proof.RoleReplica)), true, 1+random.IntN(200)) // Faults break streams.
 		cancel()
 	}
 }
 
 // readFeed records up to maxChangeCount changes after s.feedCursor, so it may stop inside a transaction.
-func (s *session) readFeed(ctx context.Context, replica cluster.Node, isFollowing bool, maxChangeCount int) error {
+func (s *Session) readFeed(ctx context.Context, replica cluster.Node, isFollowing bool, maxChangeCount int) error {
 	response, err := sendRequest(ctx, replica, http.MethodGet, fmt.Sprintf("/v1/feed?table=trade.lists&follow=%t&cursor=%s", isFollowing, s.feedCursor))
 	if refusal, isRefusal := errors.AsType[*apiclient.StatusError](err); isRefusal && refusal.StatusCode == http.StatusBadRequest && s.errorCount.Add(1) <= maximumReportedErrors {
 		s.t.Errorf("%s refused the feed's cursor=%s: %v", replica.Name, s.feedCursor, err)
@@ -65,7 +65,7 @@ func (s *session) readFeed(ctx context.Context, replica cluster.Node, isFollowin
 }
 
 func sendRequest(ctx context.Context, member cluster.Node, method, path string) (*http.Response, error) {
-	api, err := apiclient.New(apiclient.Options{URL: member.HTTPURL, Token: member.Token, CAFile: member.CAFile})
+	api, err := apiclient.New(member.GetAPIOptions())
 	if err != nil {
 		return nil, err
 	}

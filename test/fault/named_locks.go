@@ -9,7 +9,7 @@ import (
 )
 
 // startLockClients starts clients that compete for one named lock on all nodes of a party, so that faults hit its holder.
-func (s *session) startLockClients(ctx context.Context, seed uint64) {
+func (s *Session) startLockClients(ctx context.Context, seed uint64) {
 	bodies := []func(*attempt) error{(*attempt).replaceLockedPrice}
 	for index, timeout := range []time.Duration{shortClientTimeout, longClientTimeout, longClientTimeout} {
 		c := s.newClient(seed+uint64(index), timeout)
@@ -27,7 +27,7 @@ func (a *attempt) replaceLockedPrice() error {
 	}
 	defer func() {
 		if _, err := a.conn.QueryInt("SELECT RELEASE_ALL_LOCKS()"); err != nil {
-			a.statistics.addCount("named locks whose release failed", 1)
+			a.Statistics.AddCount("named locks whose release failed", 1)
 			a.closeConnection(a.record.Node)
 		}
 	}()
@@ -39,10 +39,10 @@ func (a *attempt) replaceLockedPrice() error {
 	access := history.PriceAccess{ReadPrice: &price, SetsPrice: true, UsesNamedLock: true}
 	switch err := a.commitPriceStatement(access, "UPDATE locked_prices SET price = %d WHERE id = 1"); {
 	case err == nil:
-		a.statistics.addCount("commits under a named lock", 1)
+		a.Statistics.AddCount("commits under a named lock", 1)
 		return nil
 	case sqlclient.GetErrorNumber(err) == lockLostNumber:
-		a.statistics.addCount("commits refused after the loss of a named lock", 1)
+		a.Statistics.AddCount("commits refused after the loss of a named lock", 1)
 		return errRolledBack
 	default:
 		return err

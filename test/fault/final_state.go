@@ -28,10 +28,10 @@ var finalQueries = []string{
 }
 
 // readFinalState completes the history. No client may be running.
-func (s *session) readFinalState() {
+func (s *Session) readFinalState() {
 	c := s.newClient(0, clustertest.Timeout)
 	defer c.closeConnections()
-	replicas := s.network.ListNodes(proof.RoleReplica)
+	replicas := s.Network.ListNodes(proof.RoleReplica)
 	// A node submits in order, so after one more commit on each, no abandoned transaction is in flight.
 	var last history.Transaction
 	for _, replica := range replicas {
@@ -41,8 +41,8 @@ func (s *session) readFinalState() {
 		})
 	}
 	finalHeight := proof.Height(last.Receipt.Height)
-	for _, member := range s.network.Nodes {
-		s.network.WaitForStatus(member.Name, func(status httpapi.Status) bool {
+	for _, member := range s.Network.ListAllNodes() {
+		s.Network.WaitForStatus(member.Name, func(status httpapi.Status) bool {
 			isCountersigned := min(status.CountersignedHeight, status.QuorumHeight) >= finalHeight
 			return status.Height >= finalHeight && (isCountersigned || member.Role == proof.RoleLog)
 		})
@@ -55,16 +55,16 @@ func (s *session) readFinalState() {
 		s.history.Replicas = append(s.history.Replicas, s.readReplicaState(replica, last.Receipt.LedgerEntry))
 	}
 	s.history.FinalLists = map[history.Key][]int64{}
-	_, err := s.network.Dial(replicas[0].Name, sqlclient.Options{}).Query(finalQueries[0], collectLists(s.history.FinalLists))
+	_, err := s.Network.Dial(replicas[0].Name).Query(finalQueries[0], collectLists(s.history.FinalLists))
 	require.NoError(s.t, err)
 	s.history.FinalOrders = map[int64]int64{}
-	_, err = s.network.Dial(replicas[0].Name, sqlclient.Options{}).Query("SELECT id, price FROM orders",
+	_, err = s.Network.Dial(replicas[0].Name).Query("SELECT id, price FROM orders",
 		func(row *sqlclient.Row) { s.history.FinalOrders[row.Int(0)] = row.Int(1) })
 	require.NoError(s.t, err)
 	require.NoError(s.t, s.readFeed(s.t.Context(), replicas[0], false, math.MaxInt))
 	s.collectAlarms()
 	s.requireDeferredLookup(replicas[0])
-	verifiers := s.network.ListNodes(proof.RoleVerifier)
+	verifiers := s.Network.ListNodes(proof.RoleVerifier)
 	for index, verifier := range verifiers {
 		height := s.schemaHeight + (int64(finalHeight)-s.schemaHeight)*int64(index+1)/int64(len(verifiers))
 		s.history.Exports = append(s.history.Exports, s.exportLists(verifier, uint64(height)))
@@ -72,22 +72,15 @@ func (s *session) readFinalState() {
 	for _, member := range append(replicas, verifiers...) {
 		log, err := os.ReadFile(member.LogFile)
 		require.NoError(s.t, err)
-		s.statistics.addCount("snapshots installed: "+string(member.Role), bytes.Count(log, []byte("installed a verified snapshot")))
+		s.Statistics.AddCount("snapshots installed: "+string(member.Role), bytes.Count(log, []byte("installed a verified snapshot")))
 	}
 }
 
 // exportLists acts as an auditor. It also requests a proof of absence, which needs the verifier's key index.
-func (s *session) exportLists(verifier cluster.Node, height uint64) history.Export {
-	directory := s.t.TempDir()
-	for _, arguments := range [][]string{
-		{"export", "--output", filepath.Join(directory, "export")},
-		{"prove", "--output", filepath.Join(directory, "absence.json"), "--key=-1"},
-	} {
-		result := clustertest.RunCommand(s.t, "vinterdb-audit", append(arguments, "--genesis", s.network.GenesisFile,
-			"--url", verifier.HTTPURL, "--token", verifier.Token, "--table", "trade.lists", "--height", fmt.Sprint(height))...)
-		require.Zero(s.t, result.ExitCode, "%s at height=%d from %s: %s", arguments[0], height, verifier.Name, result.Stderr)
-	}
-	content, err := os.ReadFile(filepath.Join(directory, "export", "rows.csv"))
+func (s *Session) exportLists(verifier cluster.Node, height uint64) history.Export {
+	directory := filepath.Join(s.t.TempDir(), "export")
+	require.NoError(s.t, s.Network.AuditTable(verifier, "trade.lists", proof.Height(height), directory), "height=%d from %s", height, verifier.Name)
+	content, err := os.ReadFile(filepath.Join(directory, "rows.csv"))
 	require.NoError(s.t, err)
 	records, err := csv.NewReader(bytes.NewReader(content)).ReadAll()
 	require.NoError(s.t, err)
@@ -101,9 +94,9 @@ func (s *session) exportLists(verifier cluster.Node, height uint64) history.Expo
 	return export
 }
 
-func (s *session) readReplicaState(replica cluster.Node, last history.LedgerEntry) history.ReplicaState {
+func (s *Session) readReplicaState(replica cluster.Node, last history.LedgerEntry) history.ReplicaState {
 	state := history.ReplicaState{Node: replica.Name, Party: replica.Party}
-	conn := s.network.Dial(replica.Name, sqlclient.Options{})
+	conn := s.Network.Dial(replica.Name)
 	rowCount, err := conn.Query("SELECT position, height, transaction_hash, outcome, abort_reason FROM ledger.transactions WHERE position <= ? ORDER BY position",
 		func(row *sqlclient.Row) {
 			state.AbortReasons = append(state.AbortReasons, row.Text(4))
@@ -130,14 +123,14 @@ func (s *session) readReplicaState(replica cluster.Node, last history.LedgerEntr
 }
 
 // collectCounters shows which mechanisms the run has exercised.
-func (s *session) collectCounters(replica cluster.Node) {
+func (s *Session) collectCounters(replica cluster.Node) {
 	metrics, err := replica.GetMetrics(s.t.Context())
 	require.NoError(s.t, err, replica.Name)
 	for _, name := range []string{"slot_commits", "lease_requests", "early_aborts", "server_retries", "early_batches", "planned_statements"} {
-		s.statistics.addCount("since the nodes' last start: "+name, int(metrics["vinterdb_"+name+"_total"]))
+		s.Statistics.AddCount("since the nodes' last start: "+name, int(metrics["vinterdb_"+name+"_total"]))
 	}
 	if metrics["vinterdb_pruned_height"] > 0 {
-		s.statistics.addCount("replica nodes with pruned history", 1)
+		s.Statistics.AddCount("replica nodes with pruned history", 1)
 	}
 }
 

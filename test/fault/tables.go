@@ -23,7 +23,7 @@ var tableQueries = map[history.TableAction]string{
 var tableBodies = []func(*attempt) error{(*attempt).readRacingTable, (*attempt).changeStableTable, (*attempt).changeTransientTable}
 
 // startTableClients starts clients of the tables' owner whose schema statements race with each other and with inserts.
-func (s *session) startTableClients(ctx context.Context, seed uint64) {
+func (s *Session) startTableClients(ctx context.Context, seed uint64) {
 	for index, timeout := range []time.Duration{shortClientTimeout, shortClientTimeout, longClientTimeout} {
 		c := s.newClient(seed+uint64(index), timeout)
 		s.clients.Go(func() { c.runWorkload(ctx, s.replicas["party1"], tableBodies, meanThinkTime) })
@@ -59,7 +59,7 @@ func (a *attempt) recordTableStatement(action history.TableAction, table, other 
 // changeStableTable runs a statement that is valid at any time, and repeats it under its idempotency key.
 func (a *attempt) changeStableTable() error {
 	tables := a.random.Perm(history.StableTableCount)
-	action := drawElement(a.random, []history.TableAction{history.InsertIntoTable, history.InsertIntoTable, history.SwapTables, history.TruncateTable})
+	action := DrawElement(a.random, []history.TableAction{history.InsertIntoTable, history.InsertIntoTable, history.SwapTables, history.TruncateTable})
 	if err := a.useKeyBeforeEmptyTransaction(); err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (a *attempt) changeStableTable() error {
 	receipt, err := a.verifyReceipt(content)
 	if err == nil {
 		a.record.TableStatement.RepeatedPosition = receipt.Position
-		a.statistics.addCount("repetitions of committed statements", 1)
+		a.Statistics.AddCount("repetitions of committed statements", 1)
 	}
 	return err
 }
@@ -95,14 +95,14 @@ func (a *attempt) useKeyBeforeEmptyTransaction() error {
 func (a *attempt) changeTransientTable() error {
 	tables := a.random.Perm(history.RacingTableCount - history.StableTableCount)
 	table, other := history.StableTableCount+tables[0], history.StableTableCount+tables[1]
-	action := drawElement(a.random, []history.TableAction{history.InsertIntoTable, history.RenameTable, history.DropTable, history.CopyDefinition})
+	action := DrawElement(a.random, []history.TableAction{history.InsertIntoTable, history.RenameTable, history.DropTable, history.CopyDefinition})
 	if action == history.CopyDefinition {
-		table = drawElement(a.random, []int{0, table})
+		table = DrawElement(a.random, []int{0, table})
 	}
 	a.lookupKey = a.formatIdempotencyKey()
 	err := a.commit("SET idempotency_key = '" + a.lookupKey + "'; " + a.recordTableStatement(action, table, other))
 	if err == nil {
-		a.statistics.addCount("racing schema statements: "+string(action), 1)
+		a.Statistics.AddCount("racing schema statements: "+string(action), 1)
 	}
 	return tolerateNameError(err)
 }

@@ -2,9 +2,11 @@ package fault
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -30,18 +32,26 @@ const (
 	maximumReportedErrors = 10
 )
 
-// session is one network, its clients and their history.
-type session struct {
+// Workload selects the clients that run besides those of lists, accounts, prices, locks and schema changes.
+type Workload struct {
+	ItemClientCount int
+	UsesConstraints bool
+	// AddedThinkTime lengthens every client's mean time between two transactions.
+	AddedThinkTime time.Duration
+}
+
+// Session is one network, its clients and their history.
+type Session struct {
+	Network    Network
+	Statistics *Statistics
 	t          *testing.T
-	network    *clustertest.Cluster
+	workload   Workload
+	genesis    *proof.Genesis
 	trust      *proof.Trust
-	statistics *statistics
-	// replicas holds the replica nodes of each party.
+	// replicas holds the replica nodes of each party. It changes only while no client runs.
 	replicas     map[string][]cluster.Node
 	startTime    time.Time
 	schemaHeight int64
-	// activationArguments submit the proposal for the latest format version. They are nil once that has begun.
-	activationArguments []string
 
 	lastTransactionID, appendCount, errorCount atomic.Int64
 	cancelClients                              context.CancelFunc
@@ -67,41 +77,83 @@ type pendingLookup struct {
 	lastAnswer error
 }
 
-func newSession(t *testing.T, options cluster.Options, setupStatements []string, totals *statistics) *session {
-	s := &session{
-		t: t, statistics: totals, replicas: map[string][]cluster.Node{}, startTime: time.Now(), feedCursor: "start",
-		history:          history.History{VerifierCount: options.PartyCount, SignatureSamples: map[string][]history.Countersignature{}},
+// NewSession starts the network, whose genesis file must have the database "trade", and creates the workload's tables.
+func NewSession(t *testing.T, backend Backend, workload Workload, totals *Statistics) *Session {
+	s := &Session{
+		Network: Network{backend, t}, Statistics: totals, t: t, workload: workload, startTime: time.Now(), feedCursor: "start",
+		history:          history.History{SignatureSamples: map[string][]history.Countersignature{}},
 		lastCommitStarts: map[string]time.Duration{}, pendingLookups: map[*history.Transaction]pendingLookup{},
 	}
-	options.OnUnexpectedExit = s.checkExit
-	network := clustertest.Start(t, options)
-	trust, err := network.LoadTrust()
+	var err error
+	s.genesis, err = proof.LoadGenesis(backend.GetManifest().GenesisFile)
 	require.NoError(t, err)
-	s.network, s.trust = network, trust
-	conn := network.Dial("party1-replica1", sqlclient.Options{})
-	for _, statement := range setupStatements {
-		_, err := conn.Exec(statement)
-		require.NoError(t, err)
-	}
-	s.schemaHeight, err = conn.QueryInt("SELECT LEDGER_HEIGHT()")
+	s.trust, err = proof.NewTrust(s.genesis)
 	require.NoError(t, err)
-	for _, replica := range network.ListNodes(proof.RoleReplica) {
-		s.replicas[replica.Party] = append(s.replicas[replica.Party], replica)
-		network.WaitForStatus(replica.Name, func(status httpapi.Status) bool { return int64(status.Height) >= s.schemaHeight })
-	}
+	backend.SetExitHandler(s.checkExit)
+	s.Network.StartAll()
+	s.createTables()
 	return s
 }
 
-func (s *session) getElapsed() time.Duration { return time.Since(s.startTime) }
+func (s *Session) createTables() {
+	statements := listSchemaStatements()
+	if s.workload.ItemClientCount > 0 {
+		statements = append(statements, formatPaddingInsert())
+	}
+	if s.workload.UsesConstraints {
+		statements = append(statements, constrainedTableDefinitions...)
+	}
+	conn := s.Network.Dial("party1-replica1")
+	for _, statement := range statements {
+		_, err := conn.Exec(statement)
+		require.NoError(s.t, err)
+	}
+	var err error
+	s.schemaHeight, err = conn.QueryInt("SELECT LEDGER_HEIGHT()")
+	require.NoError(s.t, err)
+	for _, replica := range s.Network.ListNodes(proof.RoleReplica) {
+		s.Network.WaitForStatus(replica.Name, func(status httpapi.Status) bool { return int64(status.Height) >= s.schemaHeight })
+	}
+}
 
-// logEvent prints both the history's clock and the one in the node logs.
-func (s *session) logEvent(format string, arguments ...any) {
+// CheckHistory stops the clients, reads the final state and reports each violation. After a failure it writes
+// history.json to outputDirectory.
+func (s *Session) CheckHistory(outputDirectory string) {
+	s.stopClients()
+	s.readFinalState()
+	if s.workload.UsesConstraints {
+		s.readFinalConstrainedRows()
+	}
+	s.LogEvent("checking %d transactions, with at most %d receipts in one second", len(s.history.Transactions), computePeakReceiptRate(&s.history))
+	s.Statistics.addHistory(&s.history)
+	for _, violation := range history.Check(&s.history) {
+		s.t.Error(violation)
+	}
+	if s.t.Failed() {
+		content, err := json.Marshal(&s.history)
+		require.NoError(s.t, err)
+		require.NoError(s.t, os.WriteFile(filepath.Join(outputDirectory, "history.json"), content, 0o600))
+	}
+}
+
+// UpdateHistory lets update record a fault that changes what the checker expects.
+func (s *Session) UpdateHistory(update func(*history.History)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(&s.history)
+}
+
+// GetElapsed returns the time on the history's clock.
+func (s *Session) GetElapsed() time.Duration { return time.Since(s.startTime) }
+
+// LogEvent prints both the history's clock and the one in the node logs.
+func (s *Session) LogEvent(format string, arguments ...any) {
 	s.t.Helper()
-	s.t.Logf("%7.3fs %s %s", s.getElapsed().Seconds(), time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+	s.t.Logf("%7.3fs %s %s", s.GetElapsed().Seconds(), time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
 }
 
 // reportClientError fails the test for a permanent error from a node, and reports whether it did.
-func (s *session) reportClientError(nodeName string, transaction *history.Transaction, err error) bool {
+func (s *Session) reportClientError(nodeName string, transaction *history.Transaction, err error) bool {
 	if sqlclient.ClassifyError(err) != sqlclient.Permanent || sqlclient.GetErrorNumber(err) == duplicateKeyNumber {
 		return false
 	}
@@ -116,18 +168,23 @@ func (s *session) reportClientError(nodeName string, transaction *history.Transa
 }
 
 // checkExit accepts only the orderly stop of a node with a damaged file.
-func (s *session) checkExit(member cluster.Node, state *os.ProcessState) {
+func (s *Session) checkExit(member cluster.Node, cause string) {
 	logTail := member.ReadLogTail(80)
 	if _, isDamaged := s.damagedNodes.Load(member.Name); !isDamaged || strings.Contains(logTail, "\ngoroutine ") {
-		s.t.Errorf("%s ended unexpectedly with %v:\n%s", member.Name, state, logTail)
+		s.t.Errorf("%s ended unexpectedly with %v:\n%s", member.Name, cause, logTail)
 		return
 	}
-	s.logEvent("%s stopped: %s", member.Name, member.ReadLogTail(1))
-	s.statistics.addCount("nodes that stopped on a damaged file", 1)
+	s.LogEvent("%s stopped: %s", member.Name, member.ReadLogTail(1))
+	s.Statistics.AddCount("nodes that stopped on a damaged file", 1)
 }
 
 // startClients starts two clients that stay on each replica node, and two per party that move between its nodes.
-func (s *session) startClients(seed uint64, tested scenario) {
+func (s *Session) startClients(seed uint64) {
+	s.replicas = map[string][]cluster.Node{}
+	for _, replica := range s.Network.ListNodes(proof.RoleReplica) {
+		s.replicas[replica.Party] = append(s.replicas[replica.Party], replica)
+	}
+	s.history.VerifierCount = len(s.replicas)
 	var ctx context.Context
 	ctx, s.cancelClients = context.WithCancel(s.t.Context())
 	s.t.Cleanup(func() {
@@ -141,33 +198,33 @@ func (s *session) startClients(seed uint64, tested scenario) {
 			s.clients.Go(func() { c.runWorkload(ctx, nodes, transactionBodies, meanThinkTime) })
 		}
 	}
-	for _, party := range s.network.Genesis.Parties {
-		startClientPair(s.replicas[party.Name]...)
-		for _, replica := range s.replicas[party.Name] {
+	for _, party := range s.Network.ListParties() {
+		startClientPair(s.replicas[party]...)
+		for _, replica := range s.replicas[party] {
 			startClientPair(replica)
 		}
-		s.clients.Go(func() { s.sampleCountersignatures(ctx, party.Name) })
+		s.clients.Go(func() { s.sampleCountersignatures(ctx, party) })
 	}
 	s.clients.Go(func() { s.changeIndexes(ctx) })
 	s.startTableClients(ctx, ^seed)
 	s.startPriceClients(ctx, seed<<8)
 	s.startLockClients(ctx, seed<<16)
 	s.clients.Go(func() { s.followFeed(ctx) })
-	if tested.itemClientCount > 0 {
-		s.startItemClients(ctx, seed+1, tested.itemClientCount)
+	if s.workload.ItemClientCount > 0 {
+		s.startItemClients(ctx, seed+1, s.workload.ItemClientCount)
 	}
-	if tested.usesConstraints {
+	if s.workload.UsesConstraints {
 		s.startConstraintClients(ctx, seed<<24)
 	}
 }
 
 // changeIndexes drops and rebuilds an index that the other clients use, so that faults also hit backfills.
-func (s *session) changeIndexes(ctx context.Context) {
+func (s *Session) changeIndexes(ctx context.Context) {
 	const duplicateIndexNumber, missingIndexNumber = 1061, 1091
 	c := s.newClient(0, 5*shortClientTimeout)
 	defer c.closeConnections()
 	for ; ctx.Err() == nil; time.Sleep(time.Second) {
-		replica := drawElement(c.random, s.replicas["party1"]) // the table's owner
+		replica := DrawElement(c.random, s.replicas["party1"]) // the table's owner
 		for _, statement := range []string{"DROP INDEX by_group ON lists", "CREATE INDEX by_group ON lists (group_id)"} {
 			_, _ = c.runTransaction(replica, func(a *attempt) error { // runTransaction reports unexpected errors.
 				_, err := a.conn.Exec(statement)
@@ -176,7 +233,7 @@ func (s *session) changeIndexes(ctx context.Context) {
 				if number := sqlclient.GetErrorNumber(err); isBusy || number == duplicateIndexNumber || number == missingIndexNumber {
 					return errRolledBack
 				} else if err == nil {
-					s.statistics.addCount("schema changes", 1)
+					s.Statistics.AddCount("schema changes", 1)
 				}
 				return err
 			})
@@ -184,17 +241,18 @@ func (s *session) changeIndexes(ctx context.Context) {
 	}
 }
 
-func (s *session) stopClients() {
+func (s *Session) stopClients() {
 	s.cancelClients()
 	s.clients.Wait()
 	for party := range s.replicas {
-		s.waitForLookups(party, s.getElapsed(), nil)
+		s.waitForLookups(party, s.GetElapsed(), nil)
 	}
 	s.lookups.Wait()
 	s.checkRefusedLookups()
+	s.refusedLookups = nil
 }
 
-func (s *session) recordTransaction(transaction *history.Transaction) {
+func (s *Session) recordTransaction(transaction *history.Transaction) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.history.Transactions = append(s.history.Transactions, transaction)
@@ -204,16 +262,16 @@ func (s *session) recordTransaction(transaction *history.Transaction) {
 	}
 }
 
-func (s *session) setLookupPending(transaction *history.Transaction, lookupKey string, lastAnswer error) {
+func (s *Session) setLookupPending(transaction *history.Transaction, lookupKey string, lastAnswer error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.pendingLookups[transaction] = pendingLookup{lookupKey, lastAnswer}
 }
 
 // waitForCommits waits until each of replicas has acknowledged a write that started after this call.
-func (s *session) waitForCommits(replicas []cluster.Node) time.Duration {
+func (s *Session) waitForCommits(replicas []cluster.Node) time.Duration {
 	s.t.Helper()
-	start := s.getElapsed()
+	start := s.GetElapsed()
 	clustertest.WaitUntil(s.t, func() error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -224,11 +282,11 @@ func (s *session) waitForCommits(replicas []cluster.Node) time.Duration {
 		}
 		return nil
 	})
-	return s.getElapsed() - start
+	return s.GetElapsed() - start
 }
 
 // findLastError requires the mutex.
-func (s *session) findLastError(nodeName string) string {
+func (s *Session) findLastError(nodeName string) string {
 	transactions := s.history.Transactions
 	for index := len(transactions) - 1; index >= max(0, len(transactions)-2000); index-- {
 		if transaction := transactions[index]; transaction.Node == nodeName && transaction.Error != "" {
@@ -239,7 +297,7 @@ func (s *session) findLastError(nodeName string) string {
 }
 
 // waitForLookups waits until the party's transactions that ended before maxEnd, except skipped, have a final outcome.
-func (s *session) waitForLookups(party string, maxEnd time.Duration, skipped []*history.Transaction) {
+func (s *Session) waitForLookups(party string, maxEnd time.Duration, skipped []*history.Transaction) {
 	s.t.Helper()
 	clustertest.WaitUntil(s.t, func() error {
 		s.mutex.Lock()
@@ -254,11 +312,11 @@ func (s *session) waitForLookups(party string, maxEnd time.Duration, skipped []*
 }
 
 // sampleCountersignatures records each of the party's signatures soon after it is published.
-func (s *session) sampleCountersignatures(ctx context.Context, party string) {
+func (s *Session) sampleCountersignatures(ctx context.Context, party string) {
 	c := s.newClient(0, shortClientTimeout)
 	defer c.closeConnections()
 	for nextHeight := uint64(1); ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
-		replica := drawElement(c.random, s.replicas[party])
+		replica := DrawElement(c.random, s.replicas[party])
 		conn, err := c.getConnection(replica)
 		if err != nil {
 			continue

@@ -30,17 +30,18 @@ var (
 
 // client holds one goroutine's connections.
 type client struct {
-	*session
+	*Session
 	random      *rand.Rand
 	timeout     time.Duration
 	connections map[string]*sqlclient.Conn
 }
 
-func (s *session) newClient(seed uint64, timeout time.Duration) *client {
+func (s *Session) newClient(seed uint64, timeout time.Duration) *client {
 	return &client{s, rand.New(rand.NewPCG(seed, seed)), timeout, map[string]*sqlclient.Conn{}}
 }
 
-func drawElement[T any](random *rand.Rand, elements []T) T {
+// DrawElement returns a random one of elements.
+func DrawElement[T any](random *rand.Rand, elements []T) T {
 	return elements[random.IntN(len(elements))]
 }
 
@@ -50,7 +51,7 @@ func (c *client) getConnection(replica cluster.Node) (*sqlclient.Conn, error) {
 	}
 	// The table name is the only in-band place for the label that the driver exposes.
 	conn, err := sqlclient.Dial(c.t.Context(), replica.DSN+"?tls=preferred&multiStatements=true&columnsWithAlias=true&ledger_label='table'", sqlclient.Options{
-		Timeout: c.timeout, UseTextProtocol: c.random.IntN(2) == 0, RequestReceipts: true, CloseWithContext: true,
+		Timeout: c.timeout, UseTextProtocol: c.random.IntN(2) == 0, RequestReceipts: true, CloseWithContext: true, Sockets: replica.Sockets,
 	})
 	if err == nil {
 		c.connections[replica.Name] = conn
@@ -75,14 +76,14 @@ func (c *client) runWorkload(ctx context.Context, replicas []cluster.Node, bodie
 	defer c.closeConnections()
 	for ctx.Err() == nil {
 		// A client that moves reads at once after its write, when another node is most likely to lag.
-		transaction, err := c.runTransaction(drawElement(c.random, replicas), drawElement(c.random, bodies))
+		transaction, err := c.runTransaction(DrawElement(c.random, replicas), DrawElement(c.random, bodies))
 		if len(replicas) > 1 && transaction.Receipt != nil {
-			_, err = c.runTransaction(drawElement(c.random, replicas), (*attempt).readInAutocommit)
+			_, err = c.runTransaction(DrawElement(c.random, replicas), (*attempt).readInAutocommit)
 		}
 		if err != nil && !errors.Is(err, errRolledBack) && sqlclient.ClassifyError(err) != sqlclient.Conflict {
 			time.Sleep(errorBackoff)
 		}
-		time.Sleep(time.Duration(c.random.ExpFloat64() * float64(thinkTime)))
+		time.Sleep(time.Duration(c.random.ExpFloat64() * float64(thinkTime+c.workload.AddedThinkTime)))
 	}
 }
 
@@ -107,9 +108,9 @@ func (c *client) runTransaction(replica cluster.Node, body func(*attempt) error)
 		return *record, err
 	}
 	a := &attempt{client: c, record: record, conn: conn}
-	record.Start = c.getElapsed()
+	record.Start = c.GetElapsed()
 	err = body(a)
-	record.End = c.getElapsed()
+	record.End = c.GetElapsed()
 	if err == nil {
 		record.Outcome = history.Committed
 	} else {
@@ -153,7 +154,7 @@ func (a *attempt) commit(query string) error {
 	return err
 }
 
-func (s *session) verifyReceipt(content []byte) (*history.Receipt, error) {
+func (s *Session) verifyReceipt(content []byte) (*history.Receipt, error) {
 	receipt, err := s.trust.VerifyReceipt(content)
 	if err != nil {
 		return nil, fmt.Errorf("%w: receipt %s: %w", sqlclient.ErrUnexpectedResult, content, err)
@@ -181,11 +182,11 @@ func (a *attempt) queryWithLabel(query string, visit func(*sqlclient.Row), argum
 }
 
 // settleOutcome asks the party's nodes until one gives a final answer, and then records the transaction.
-func (s *session) settleOutcome(record *history.Transaction, lookupKey, repeatableWrite string) {
+func (s *Session) settleOutcome(record *history.Transaction, lookupKey, repeatableWrite string) {
 	c := s.newClient(uint64(record.ID), 5*shortClientTimeout)
 	defer c.closeConnections()
 	for ; s.t.Context().Err() == nil; time.Sleep(2 * errorBackoff) {
-		replica := drawElement(c.random, s.replicas[record.Party])
+		replica := DrawElement(c.random, s.replicas[record.Party])
 		conn, err := c.getConnection(replica)
 		if err == nil && repeatableWrite != "" {
 			err = s.repeatWrite(conn, record, lookupKey, repeatableWrite)
@@ -197,18 +198,18 @@ func (s *session) settleOutcome(record *history.Transaction, lookupKey, repeatab
 			c.closeConnection(replica.Name)
 			continue
 		}
-		if !s.network.IsRunning(record.Node) {
-			s.statistics.addCount("outcomes settled while the origin was down", 1)
+		if !s.Network.IsRunning(record.Node) {
+			s.Statistics.AddCount("outcomes settled while the origin was down", 1)
 		}
-		s.statistics.addDuration("time to settle an unknown outcome", s.getElapsed()-record.End)
-		record.WasLookedUp, record.LookupEnd = true, s.getElapsed()
+		s.Statistics.AddDuration("time to settle an unknown outcome", s.GetElapsed()-record.End)
+		record.WasLookedUp, record.LookupEnd = true, s.GetElapsed()
 		s.recordTransaction(record)
 		return
 	}
 }
 
 // repeatWrite either commits the write, or learns the position at which it was already committed.
-func (s *session) repeatWrite(conn *sqlclient.Conn, record *history.Transaction, idempotencyKey, query string) error {
+func (s *Session) repeatWrite(conn *sqlclient.Conn, record *history.Transaction, idempotencyKey, query string) error {
 	if err := setIdempotencyKey(conn, idempotencyKey); err != nil {
 		return err
 	}
@@ -216,13 +217,13 @@ func (s *session) repeatWrite(conn *sqlclient.Conn, record *history.Transaction,
 	if err != nil {
 		return err
 	}
-	s.statistics.addCount("outcomes settled by a retry with the idempotency key", 1)
+	s.Statistics.AddCount("outcomes settled by a retry with the idempotency key", 1)
 	record.Outcome = history.Committed
 	record.Receipt, err = s.verifyReceipt(receipt)
 	return err
 }
 
-func (s *session) lookUpOutcome(conn *sqlclient.Conn, record *history.Transaction, lookupKey string) error {
+func (s *Session) lookUpOutcome(conn *sqlclient.Conn, record *history.Transaction, lookupKey string) error {
 	answer, err := conn.QueryText("SELECT LEDGER_OUTCOME(?)", lookupKey)
 	switch {
 	case err != nil:

@@ -18,12 +18,12 @@ import (
 var clockReadingPattern = regexp.MustCompile(`was received at (\S+) by the clocks`)
 
 // collectAlarms runs whenever all nodes are up, because a node that loses its disk loses its alarms.
-func (s *session) collectAlarms() {
-	for _, member := range s.network.Nodes {
-		for _, raised := range s.network.WaitForStatus(member.Name, func(httpapi.Status) bool { return true }).Alarms {
+func (s *Session) collectAlarms() {
+	for _, member := range s.Network.ListAllNodes() {
+		for _, raised := range s.Network.WaitForStatus(member.Name, func(httpapi.Status) bool { return true }).Alarms {
 			alarm := history.Alarm{
 				Node: member.Name, Kind: string(raised.Kind), Subject: raised.Subject, Message: raised.Message,
-				RaisedAt: raised.RaisedAt.Sub(s.startTime), SeenAt: s.getElapsed(),
+				RaisedAt: raised.RaisedAt.Sub(s.startTime), SeenAt: s.GetElapsed(),
 			}
 			if match := clockReadingPattern.FindStringSubmatch(raised.Message); match != nil {
 				reading, err := time.Parse(time.RFC3339Nano, match[1])
@@ -34,8 +34,8 @@ func (s *session) collectAlarms() {
 				known.SeenAt = alarm.SeenAt
 				return known == alarm
 			}) {
-				s.logEvent("alarm %+v", alarm)
-				s.statistics.addCount("alarms: "+alarm.Kind, 1)
+				s.LogEvent("alarm %+v", alarm)
+				s.Statistics.AddCount("alarms: "+alarm.Kind, 1)
 				s.history.Alarms = append(s.history.Alarms, alarm)
 			}
 			s.acknowledgeAlarm(member, raised.ID)
@@ -43,13 +43,13 @@ func (s *session) collectAlarms() {
 	}
 	for index := range s.history.Damages {
 		if damage := &s.history.Damages[index]; damage.End == 0 {
-			damage.End = s.getElapsed()
+			damage.End = s.GetElapsed()
 		}
 	}
 }
 
 // acknowledgeAlarm is necessary because an active alarm suppresses later ones with the same kind and subject.
-func (s *session) acknowledgeAlarm(member cluster.Node, alarmID string) {
+func (s *Session) acknowledgeAlarm(member cluster.Node, alarmID string) {
 	clustertest.WaitUntil(s.t, func() error {
 		response, err := sendRequest(s.t.Context(), member, http.MethodPost, "/v1/alarms/"+alarmID+"/acknowledge")
 		require.NotErrorAs(s.t, err, new(*apiclient.StatusError), "acknowledge alarm %s on %s", alarmID, member.Name)

@@ -17,10 +17,10 @@ import (
 var priceBodies = []func(*attempt) error{(*attempt).setPrice, (*attempt).useReadPrice, (*attempt).orderByLookup, (*attempt).orderByScan}
 
 // startPriceClients starts clients that contend for one column, so that faults hit write slots, lease holders, early aborts and server retries.
-func (s *session) startPriceClients(ctx context.Context, seed uint64) {
+func (s *Session) startPriceClients(ctx context.Context, seed uint64) {
 	for index, timeout := range []time.Duration{shortClientTimeout, shortClientTimeout, shortClientTimeout, longClientTimeout, longClientTimeout} {
 		c := s.newClient(seed+uint64(index), timeout)
-		s.clients.Go(func() { c.runWorkload(ctx, s.network.ListNodes(proof.RoleReplica), priceBodies, meanThinkTime) })
+		s.clients.Go(func() { c.runWorkload(ctx, s.Network.ListNodes(proof.RoleReplica), priceBodies, meanThinkTime) })
 	}
 }
 
@@ -41,14 +41,14 @@ const deferredLookupFormat = "INSERT INTO orders SELECT %d, price FROM prices WH
 func (a *attempt) orderByLookup() error {
 	err := a.commitPriceStatement(history.PriceAccess{}, deferredLookupFormat)
 	if err == nil {
-		a.statistics.addCount("orders with a lookup, which format version 2 defers", 1)
+		a.Statistics.AddCount("orders with a lookup, which format version 2 defers", 1)
 	}
 	return err
 }
 
-func (s *session) requireDeferredLookup(replica cluster.Node) {
+func (s *Session) requireDeferredLookup(replica cluster.Node) {
 	var plan strings.Builder
-	_, err := s.network.Dial(replica.Name, sqlclient.Options{}).Query(fmt.Sprintf("EXPLAIN "+deferredLookupFormat, 0),
+	_, err := s.Network.Dial(replica.Name).Query(fmt.Sprintf("EXPLAIN "+deferredLookupFormat, 0),
 		func(row *sqlclient.Row) { plan.WriteString(row.Text(0)) })
 	require.NoError(s.t, err)
 	require.Contains(s.t, plan.String(), "Deferred lookup of trade.prices")
@@ -66,7 +66,7 @@ func (a *attempt) orderByScan() error {
 func (a *attempt) useReadPrice() error {
 	access, lockClause := history.PriceAccess{SetsPrice: a.random.IntN(2) == 0}, ""
 	if access.SetsPrice {
-		lockClause = drawElement(a.random, []string{"", " FOR UPDATE", " FOR UPDATE SKIP LOCKED"})
+		lockClause = DrawElement(a.random, []string{"", " FOR UPDATE", " FOR UPDATE SKIP LOCKED"})
 	}
 	// Only a transaction without a key can abort early. Its order shows whether it committed.
 	if err := a.beginTransaction(access.SetsPrice); err != nil {
