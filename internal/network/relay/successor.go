@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -29,7 +30,7 @@ type successorSurvey struct {
 	// contactAt is the arrival of the last heartbeat or commit frame, or nil.
 	contactAt atomic.Pointer[time.Time]
 	// mutex makes all links wait for one survey.
-	mutex sync.Mutex
+	mutex notify.Mutex
 	// newest is the proven successor with the highest changeHeight, or nil. It applies even if no holder delivers its
 	// branch. That lets no peer halt the node, except with keys that could also sign it a branch and then stop.
 	newest atomic.Pointer[successor]
@@ -48,7 +49,9 @@ func (survey *successorSurvey) hasRecentContact() bool {
 func (subscriber *Subscriber) recordContact(ctx context.Context) error {
 	survey := &subscriber.survey
 	if !survey.hasRecentContact() {
-		survey.mutex.Lock()
+		if err := survey.mutex.Lock(ctx); err != nil {
+			return err
+		}
 		defer survey.mutex.Unlock()
 		if !survey.hasRecentContact() {
 			successors := subscriber.findSuccessors(ctx)

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -38,7 +39,7 @@ type Conn struct {
 	isOpen   bool // serves an open service
 	reader   *bufio.Reader
 
-	writeMutex sync.Mutex
+	writeMutex notify.Mutex
 	writer     *bufio.Writer // guarded by writeMutex
 
 	closeOnce sync.Once
@@ -66,7 +67,9 @@ func (conn *Conn) Peer() proof.Node { return conn.peer }
 
 // Send writes one frame, whose payload is the concatenation of parts, and flushes.
 func (conn *Conn) Send(kind byte, parts ...[]byte) error {
-	conn.writeMutex.Lock()
+	if conn.writeMutex.Lock(conn.lifetime) != nil {
+		return conn.closeOnError("send to", net.ErrClosed)
+	}
 	defer conn.writeMutex.Unlock()
 	if err := conn.writeFrame(kind, parts); err != nil {
 		return conn.closeOnError("send to", err)
@@ -76,14 +79,18 @@ func (conn *Conn) Send(kind byte, parts ...[]byte) error {
 
 // Buffer is Send without the flush. It still blocks when the buffer and the socket are full.
 func (conn *Conn) Buffer(kind byte, parts ...[]byte) error {
-	conn.writeMutex.Lock()
+	if conn.writeMutex.Lock(conn.lifetime) != nil {
+		return conn.closeOnError("send to", net.ErrClosed)
+	}
 	defer conn.writeMutex.Unlock()
 	return conn.closeOnError("send to", conn.writeFrame(kind, parts))
 }
 
 // Flush writes the buffered frames to the socket.
 func (conn *Conn) Flush() error {
-	conn.writeMutex.Lock()
+	if conn.writeMutex.Lock(conn.lifetime) != nil {
+		return conn.closeOnError("send to", net.ErrClosed)
+	}
 	defer conn.writeMutex.Unlock()
 	if err := conn.socket.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
 		return conn.closeOnError("send to", err)
