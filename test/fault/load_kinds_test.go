@@ -2,7 +2,6 @@ package fault
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -27,8 +26,8 @@ func (r *Round) listRunningPartyNodes() []cluster.Node {
 
 // isWritingSyncPoint reports whether the node has begun an index file that it has not yet committed.
 func isWritingSyncPoint(member cluster.Node) bool {
-	_, err := os.Stat(filepath.Join(member.DataDirectory, "state", "index", "ingest", "0.sst"))
-	return err == nil
+	paths, _ := filepath.Glob(filepath.Join(member.DataDirectory, "state", "runs", "commit-*.tmp"))
+	return len(paths) > 0
 }
 
 // killDuringSyncPoint waits slightly longer than the 15 s after which any change causes a sync point.

@@ -70,7 +70,7 @@ func BenchmarkSealedBatchSize(b *testing.B) {
 			network.StartNodes(ownVerifier)
 		}
 		time.Sleep(sealingDuration)
-		return measureFiles(b, network.GetNode(ownVerifier).DataDirectory, "ledger", "state/logs/results", "state/logs/table", "state/index", "keyindex", "transaction-hashes")
+		return measureFiles(b, network.GetNode(ownVerifier).DataDirectory, "ledger", "state/logs/results", "state/logs/table", "state/runs", "keyindex", "transaction-hashes")
 	}
 	before := sealAndMeasure()
 	for b.Loop() {

@@ -70,7 +70,7 @@ func (run *benchmark) measureStorage(ctx context.Context) (result storageReport,
 		err = errors.Join(err, visitFiles(run.getPath(filepath.Join(directory...)), func(_ string, size int64) error { total += size; return nil }))
 		return math.Round(10*float64(total)/float64(result.Versions)) / 10
 	}
-	result.LogBytesPerVersion, result.IndexBytesPerVersion = measureBytes(stateDirectoryName, "logs"), measureBytes(stateDirectoryName, "index")
+	result.LogBytesPerVersion, result.IndexBytesPerVersion = measureBytes(stateDirectoryName, "logs"), measureBytes(stateDirectoryName, "runs")
 	result.KeyIndexBytesPerVersion = measureBytes(keyIndexDirectoryName)
 	if run.generator == nil || run.options.readCount < 1 {
 		return result, err

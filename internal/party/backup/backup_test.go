@@ -319,7 +319,7 @@ func TestRestoreDoesNotWriteToTheBackup(t *testing.T) {
 
 func TestMissingPartOfABackupIsReportedAsCorruption(t *testing.T) {
 	f := newFixture(t)
-	for _, path := range []string{"backup.json", "history", "history/index", "ledger", "ledger/index"} {
+	for _, path := range []string{"backup.json", "history", "history/runs", "ledger", "ledger/index"} {
 		directory := t.TempDir()
 		require.NoError(t, os.CopyFS(directory, os.DirFS(f.directory)))
 		require.NoError(t, os.RemoveAll(filepath.Join(directory, path)))
@@ -381,7 +381,7 @@ func TestVerifyRefusesADamagedIndexFile(t *testing.T) {
 	f.insertCountersignedRow()
 	_, err := f.CreateBackup(t.Context(), f.client, f.directory)
 	require.NoError(t, err)
-	paths, err := filepath.Glob(filepath.Join(f.directory, "history/index/*.sst"))
+	paths, err := filepath.Glob(filepath.Join(f.directory, "history/runs/*.run"))
 	require.NoError(t, err)
 	var largestPath string
 	var intact []byte
@@ -392,7 +392,7 @@ func TestVerifyRefusesADamagedIndexFile(t *testing.T) {
 			largestPath, intact = path, content
 		}
 	}
-	for _, percent := range []int{20, 95} { // The offsets of a data block and of the filter block.
+	for _, percent := range []int{20, 95} { // The offsets of two different runs.
 		damaged := bytes.Clone(intact)
 		damaged[len(damaged)*percent/100] ^= 1
 		require.NoError(t, os.WriteFile(largestPath, damaged, 0o600))

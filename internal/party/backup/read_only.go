@@ -13,7 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/party/partynode"
 )
 
-// lockFileName is that of node.LockDirectory and of Pebble.
+// lockFileName is that of node.LockDirectory and of a state's indexes.
 const lockFileName = "LOCK"
 
 // lockForReading excludes node.LockDirectory, and needs no write access. A copy of a backup may lack the lock file.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/overlay"
+	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -29,8 +30,8 @@ type entryIterator struct {
 	hasHead   [sourceCount]bool
 	isUsed    [sourceCount]bool // The head was returned or overridden, so the source must advance.
 	isReverse bool
-	// isLazy is as in Range. isPaused means that sourceLive has no head yet, but no entry up to item either.
-	isLazy, isPaused bool
+	// isLazy is as in Range.
+	isLazy bool
 	// coversIndex is false if a source was omitted because it has no entries in the range.
 	coversIndex bool
 
@@ -46,14 +47,13 @@ func (entries *entryIterator) open(store *Store, space lsm.Space, bounds Range, 
 		previous, needsLSM := layers.chooseSources(store, space, bounds, height)
 		entries.trees = [sourceLive]*overlay.Tree{layers.active.getTree(space), previous}
 		entries.seekOverlays(bounds.Lower, bounds.Upper)
-		if needsLSM && bounds.isLazy {
-			entries.stored[sourceLive], entries.err = store.lsm.ScanWithoutProbe(space, bounds.Lower, bounds.Upper)
-		} else if needsLSM {
-			entries.stored[sourceLive], entries.err = store.lsm.ScanRange(space, bounds.Lower, bounds.Upper, bounds.IsReverse)
+		selection := sortedrun.Selection{Lower: bounds.Lower, Upper: bounds.Upper, IsReverse: bounds.IsReverse}
+		if needsLSM {
+			entries.stored[sourceLive], entries.err = store.lsm.Scan(space, selection)
 		}
 		entries.coversIndex = entries.stored[sourceLive] != nil
 		if entries.err == nil && height < layers.previous.baseHeight {
-			entries.stored[sourceDead], entries.err = store.lsm.ScanRange(toDeadSpace(space), bounds.Lower, bounds.Upper, bounds.IsReverse)
+			entries.stored[sourceDead], entries.err = store.lsm.Scan(toDeadSpace(space), selection)
 			entries.coversIndex = entries.coversIndex && entries.stored[sourceDead] != nil
 		}
 		if entries.err != nil || store.layers.Load() == layers {
@@ -75,7 +75,7 @@ func (entries *entryIterator) setRange(lower, upper []byte) {
 	entries.seekOverlays(lower, upper)
 	for _, stored := range entries.stored[sourceLive:] {
 		if stored != nil {
-			stored.SetRange(lower, upper, entries.isReverse)
+			stored.Select(sortedrun.Selection{Lower: lower, Upper: upper, IsReverse: entries.isReverse})
 		}
 	}
 }
@@ -103,7 +103,7 @@ func (layers *indexLayers) chooseSources(store *Store, space lsm.Space, bounds R
 func (entries *entryIterator) next() bool {
 	entries.item = nil
 	for source := range sourceCount {
-		if (entries.isUsed[source] || source == sourceLive && entries.isPaused) && entries.err == nil {
+		if entries.isUsed[source] && entries.err == nil {
 			entries.hasHead[source], entries.err = entries.advanceSource(source)
 			entries.isUsed[source] = false
 		}
@@ -120,6 +120,8 @@ func (entries *entryIterator) next() bool {
 		if order < 0 {
 			entries.item = &entries.heads[source]
 			clear(entries.isUsed[:source])
+		} else if order == 0 && entries.item == &entries.heads[sourceLive] && entries.item.IsDead {
+			entries.item = &entries.heads[source] // An entry that came and went between two sync points is only in spaceDead.
 		}
 		entries.isUsed[source] = order <= 0
 	}
@@ -139,20 +141,17 @@ func (entries *entryIterator) advanceSource(source int) (hasHead bool, err error
 	if stored == nil {
 		return false, nil
 	}
-	if entries.isLazy && source == sourceLive && entries.item != nil { // item is the first head of the overlays.
-		hasHead, entries.isPaused = stored.NextUpTo(entries.item.Key)
-	} else if hasHead = stored.Next(); source == sourceLive {
-		entries.isPaused = false
+	var entry *sortedrun.Entry
+	if source == sourceLive {
+		entry = stored.NextChange() // Next could pass many removed entries beyond the heads of the other sources.
+	} else {
+		entry = stored.Next()
 	}
-	if !hasHead {
+	if entry == nil {
 		return false, stored.Err()
 	}
-	value, err := stored.Value()
-	if err == nil {
-		head.Key, head.IsDead = stored.Key(), source == sourceDead
-		head.Version, err = decodeIndexValue(value)
-	}
-	return err == nil, err
+	head.Key, head.Version, head.IsDead = entry.Key, entry.Version, entry.IsRemoved || source == sourceDead
+	return true, nil
 }
 
 func (entries *entryIterator) close() {

@@ -3,6 +3,7 @@ package state
 import (
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
+	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -14,7 +15,7 @@ func (store *Store) CountLogReads() uint64 { return store.files.ReadCount() }
 // SetStoredEntry edits an index entry, with valid checksums.
 func (store *Store) SetStoredEntry(id table.ID, index table.IndexID, key []byte, version proof.VersionIndex) error {
 	return store.lsm.Commit(uint64(store.SyncedHeight()), func(writer *lsm.Writer) {
-		writer.Set(newSpace(spaceLive, id, index), key, canon.AppendUvarint(nil, version))
+		writer.Put(newSpace(spaceLive, id, index), &sortedrun.Entry{Key: key, Version: uint64(version)})
 	})
 }
 

@@ -21,7 +21,7 @@ func openStoreWithDefaultCache(t *testing.T, disk vfs.FS) *state.Store {
 
 // fillStoredFilter returns the path of a filter whose journal has keys. insertKeys must end with a sync point.
 func fillStoredFilter(t *testing.T, disk vfs.FS, insertKeys func(keyCount int)) string {
-	const filterDirectory = "state/index/filters/"
+	const filterDirectory = "state/runs/filters/"
 	insertKeys(270_000)
 	var names []string
 	for round := 0; len(names) == 0; round++ {

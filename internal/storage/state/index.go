@@ -9,6 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/overlay"
+	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -61,12 +62,23 @@ func appendAnchorKey(buffer, key []byte, index uint64) []byte {
 	return canon.AppendUint64(canon.AppendBytes(buffer, key), index)
 }
 
-func decodeIndexValue(value []byte) (versionIndex uint64, err error) {
-	versionIndex, length := binary.Uvarint(value)
-	if length <= 0 {
-		return 0, fmt.Errorf("%w: index value %x is not a version index", ErrCorrupt, string(value))
+// hasPointLookups is true for the spaces of primary indexes.
+func hasPointLookups(space lsm.Space) bool {
+	kind := spaceKind(space[0])
+	return (kind == spaceLive || kind == spaceDead) && getIndexID(space) == table.PrimaryIndex
+}
+
+// convertPebbleValue implements lsm.ConvertValue.
+func convertPebbleValue(space lsm.Space, entry *sortedrun.Entry) error {
+	if !slices.Contains([]spaceKind{spaceAnchor, spaceLive, spaceDead, spaceJoinedSharing}, spaceKind(space[0])) {
+		return nil
 	}
-	return versionIndex, nil
+	version, length := binary.Uvarint(entry.Value)
+	if length <= 0 {
+		return fmt.Errorf("index value %x is not a version index", entry.Value)
+	}
+	entry.Version, entry.Value = version, nil
+	return nil
 }
 
 // indexBuffer holds the index changes between two sync points.
@@ -88,19 +100,15 @@ func (changes *indexBuffer) writeChanges(writer *lsm.Writer) {
 	for space := range changes.trees.Range {
 		spaces = append(spaces, space)
 	}
-	slices.SortFunc(spaces, func(left, right lsm.Space) int { return bytes.Compare(left[:], right[:]) })
-	var value []byte
+	slices.SortFunc(spaces, lsm.CompareSpaces)
 	var spacesWithDeadEntries []lsm.Space
 	for _, space := range spaces {
 		hasDeadEntries := false
 		items := changes.getTree(space).NewIterator(nil, nil, false)
 		for item := items.Next(); item != nil; item = items.Next() {
 			hasDeadEntries = hasDeadEntries || item.IsDead
-			if !item.IsDead {
-				value = canon.AppendUvarint(value[:0], item.Version)
-				writer.Set(space, item.Key, value)
-			} else if !item.IsNew {
-				writer.Delete(space, item.Key)
+			if !item.IsDead || !item.IsNew {
+				writer.Put(space, &sortedrun.Entry{Key: item.Key, Version: item.Version, IsRemoved: item.IsDead})
 			}
 		}
 		if hasDeadEntries {
@@ -111,8 +119,7 @@ func (changes *indexBuffer) writeChanges(writer *lsm.Writer) {
 		items := changes.getTree(space).NewIterator(nil, nil, false)
 		for item := items.Next(); item != nil; item = items.Next() {
 			if item.IsDead {
-				value = canon.AppendUvarint(value[:0], item.Version)
-				writer.Set(toDeadSpace(space), item.Key, value)
+				writer.Put(toDeadSpace(space), &sortedrun.Entry{Key: item.Key, Version: item.Version})
 			}
 		}
 	}
@@ -199,13 +206,8 @@ func (reader *versionReader) searchLSM(space lsm.Space, key []byte, hash uint32)
 	if reader.cursor.IsCacheOnly {
 		return false, appendfile.ErrNotCached
 	}
-	var buffer [binary.MaxVarintLen64]byte
-	value, found, err := store.lsm.AppendValue(buffer[:0], space, key)
+	index, _, found, err := store.lsm.Get(space, key)
 	if !found {
-		return false, err
-	}
-	index, err := decodeIndexValue(value)
-	if err != nil {
 		return false, err
 	}
 	store.hints.putHint(hash, index)
@@ -275,8 +277,10 @@ func (target *tableStore) findAnchor(key []byte, begin, end uint64) (uint64, err
 	bounds := Range{Lower: appendAnchorKey(nil, key, begin), Upper: appendAnchorKey(nil, key, end)}
 	entries.open(target.store, newSpace(spaceAnchor, target.id, 0), bounds, maxHeight)
 	defer entries.close()
-	if entries.next() {
-		return entries.item.Version, nil
+	for entries.next() {
+		if !entries.item.IsDead {
+			return entries.item.Version, nil
+		}
 	}
 	return end, entries.err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state/bitmap"
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
+	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/merkle"
@@ -247,7 +248,7 @@ func (importer *planImporter) importLastVersions(joined *joinedTable, summary *p
 	importer.logFlushes.Go(func() error { return log.Flush(&joined.extent) })
 	if hasSharedValue {
 		if err := importer.store.lsm.Commit(0, func(writer *lsm.Writer) {
-			writer.Set(newSpace(spaceJoinedSharing, 0, 0), canon.AppendUint64(nil, joined.id), canon.AppendUvarint(nil, joined.prefix.End()))
+			writer.Put(newSpace(spaceJoinedSharing, 0, 0), &sortedrun.Entry{Key: canon.AppendUint64(nil, joined.id), Version: joined.prefix.End()})
 		}); err != nil {
 			return err
 		}
@@ -287,21 +288,18 @@ func (builder *bitmapBuilder) extendTo(end uint64, setIndexes []uint64) (err err
 	return err
 }
 
-// commitBitmaps requires builders in ascending order of their table IDs.
 func (store *Store) commitBitmaps(builders ...*bitmapBuilder) error {
 	changes := make([][]bitmap.Change, len(builders))
 	for index, builder := range builders {
 		changes[index] = builder.tree.CollectChanges()
 	}
-	// Separate files overlap no others, so they need no compaction.
-	for _, kind := range []spaceKind{spaceBitmap, spaceBaseBitmap} {
-		if err := store.lsm.Commit(0, func(writer *lsm.Writer) {
-			for index, builder := range builders {
-				writeBitmapChanges(writer, newSpace(kind, builder.id, 0), changes[index])
-			}
-		}); err != nil {
-			return err
+	if err := store.lsm.Commit(0, func(writer *lsm.Writer) {
+		for index, builder := range builders {
+			writeBitmapChanges(writer, newSpace(spaceBitmap, builder.id, 0), changes[index])
+			writeBitmapChanges(writer, newSpace(spaceBaseBitmap, builder.id, 0), changes[index])
 		}
+	}); err != nil {
+		return err
 	}
 	for _, builder := range builders {
 		builder.pool.MarkDurable(builder.pool.EndChangeSet())

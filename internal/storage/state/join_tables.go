@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,17 +27,28 @@ const MaxJoinRequests = 8
 // Only the segments of a table's last cachedVersionCount versions stay in the page cache. The others would displace the runs.
 const cachedVersionCount = 1 << 18
 
+// The indexes of tables with up to maxSmallRowCount rows are loaded together, because each load rewrites the LSM's manifest.
+const maxSmallRowCount = 1 << 14
+
 // fetchTables fetches the segments of tables in parallel, and sorts the index entries of each into runs while it arrives.
 // It merges the runs of one table into the LSM while it fetches the next, so it starts with the largest.
 func (joiner *joiner) fetchTables(tables []*joinedTable, objects *catalog.Catalog) error {
 	tasks, ctx := errgroup.WithContext(joiner.ctx)
 	fetchSlots, mergeSlots := make(chan struct{}, MaxJoinRequests), make(chan struct{}, MaxJoinRequests)
-	startMerges := func(runPaths map[lsm.Space][]string) {
+	var smallMutex sync.Mutex
+	smallRunPaths := map[lsm.Space][]string{}
+	startMerges := func(joined *joinedTable, runPaths map[lsm.Space][]string) {
+		if joined.rowCount <= maxSmallRowCount && len(joined.prefix.Segments) <= 1 {
+			smallMutex.Lock()
+			defer smallMutex.Unlock()
+			maps.Copy(smallRunPaths, runPaths)
+			return
+		}
 		for space, paths := range runPaths {
 			tasks.Go(func() error {
 				mergeSlots <- struct{}{}
 				defer func() { <-mergeSlots }()
-				return joiner.loadSpaceOnce(space, paths)
+				return joiner.loadSpacesOnce(map[lsm.Space][]string{space: paths})
 			})
 		}
 	}
@@ -52,13 +64,16 @@ func (joiner *joiner) fetchTables(tables []*joinedTable, objects *catalog.Catalo
 					return err
 				}
 				if count := fetchedCount.Add(1); count == int64(len(parts)) {
-					startMerges(joined.collectParts(parts))
+					startMerges(joined, joined.collectParts(parts))
 				}
 				return nil
 			})
 		}
 	}
-	return cmp.Or(tasks.Wait(), joiner.ctx.Err())
+	if err := cmp.Or(tasks.Wait(), joiner.ctx.Err()); err != nil || len(smallRunPaths) == 0 {
+		return err
+	}
+	return joiner.loadSpacesOnce(smallRunPaths)
 }
 
 // listParts returns one part per segment, and a last one for the versions that came with the plan.
@@ -84,29 +99,33 @@ func (joined *joinedTable) collectParts(parts []tablePart) map[lsm.Space][]strin
 	return runPaths
 }
 
-// loadSpaceOnce merges the runs at paths, unless an earlier attempt did, and deletes them.
-func (joiner *joiner) loadSpaceOnce(space lsm.Space, paths []string) error {
-	_, err := joiner.runOnce(fmt.Sprintf("space-%x", space), func() ([]byte, error) { return nil, joiner.mergeRuns(space, paths) })
-	for ; len(paths) > 0 && err == nil; paths = paths[1:] {
+// loadSpacesOnce merges the runs of each space, unless an earlier attempt did, and deletes them.
+func (joiner *joiner) loadSpacesOnce(runPaths map[lsm.Space][]string) error {
+	spaces := slices.SortedFunc(maps.Keys(runPaths), lsm.CompareSpaces)
+	_, err := joiner.runOnce(fmt.Sprintf("spaces-%x", spaces[0]), func() ([]byte, error) {
+		return nil, joiner.store.lsm.Load(func(writer *lsm.Writer) (err error) {
+			for index := 0; index < len(spaces) && err == nil; index++ {
+				err = joiner.mergeRuns(writer, spaces[index], runPaths[spaces[index]])
+			}
+			return err
+		})
+	})
+	for paths := slices.Concat(slices.Collect(maps.Values(runPaths))...); len(paths) > 0 && err == nil; paths = paths[1:] {
 		err = joiner.options.FS.RemoveAll(paths[0])
 	}
 	return err
 }
 
-func (joiner *joiner) mergeRuns(space lsm.Space, paths []string) error {
+func (joiner *joiner) mergeRuns(writer *lsm.Writer, space lsm.Space, paths []string) error {
 	const entriesPerCheck = 4096
-	return joiner.store.lsm.LoadSpace(space, func(writer *lsm.Writer) error {
-		var value []byte
-		entryCount := 0
-		return sortedrun.Merge(joiner.options.FS, paths, func(key []byte, version uint64) error {
-			value = canon.AppendUvarint(value[:0], version)
-			writer.Set(space, key, value)
-			entryCount++
-			if entryCount%entriesPerCheck != 0 {
-				return nil
-			}
-			return joiner.ctx.Err()
-		})
+	entryCount := 0
+	return sortedrun.MergeFiles(joiner.options.FS, paths, func(entry *sortedrun.Entry) error {
+		writer.Put(space, entry)
+		entryCount++
+		if entryCount%entriesPerCheck != 0 {
+			return nil
+		}
+		return joiner.ctx.Err()
 	})
 }
 

@@ -72,7 +72,7 @@ func TestJoinResumesAfterPowerLoss(t *testing.T) {
 		return response
 	}}
 	isJoining.Store(true)
-	complete.joinStore(captureDiskImages(crashfs.New(), &isJoining, 29, images), peer)
+	complete.joinStore(captureDiskImages(crashfs.New(), &isJoining, 19, images), peer)
 	isJoining.Store(false)
 	require.Greater(t, len(images), 20)
 	requestCounts := map[int64]bool{}
@@ -177,8 +177,8 @@ func TestJoinedStorePrunesALogThatStartsAtABlockBoundary(t *testing.T) {
 
 func TestJoinCommitsTheBitmapsOfSmallTablesTogether(t *testing.T) {
 	t.Parallel()
-	// The log and the index of a table take 11 syncs. Committing its bitmaps alone would take 6 more.
-	const tableCount, maxSyncsPerTable = 300, 12
+	// The log and the index of a table take 7 syncs. Committing its bitmaps or its index alone would take 4 more.
+	const tableCount, maxSyncsPerTable = 300, 8
 	countSyncs := func(droppedCount table.ID) int64 {
 		complete := newCompleteStore(t, 0)
 		for offset := range droppedCount {

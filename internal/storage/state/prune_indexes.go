@@ -1,12 +1,12 @@
 package state
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
+	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -102,26 +102,23 @@ func (sweep *indexSweep) deleteNextEntries(store *Store) (err error) {
 
 // scanSpace continues in the first of spaces for up to maxBytes, and appends the entries to delete.
 func (sweep *indexSweep) scanSpace(store *Store, deleted []sweptEntry, maxBytes int) (_ []sweptEntry, remainingBytes int, _ error) {
+	const versionBytes = 4
 	swept := sweep.spaces[0]
 	entries, err := store.lsm.NewIterator(swept.space)
 	if err != nil {
 		return deleted, 0, err
 	}
 	defer entries.Close()
-	for entries.SetRange(sweep.nextKey, nil, false); entries.Next(); {
+	entries.Select(sortedrun.Selection{Lower: sweep.nextKey})
+	for entry := entries.Next(); entry != nil; entry = entries.Next() {
 		if maxBytes <= 0 {
-			sweep.nextKey = slices.Clone(entries.Key())
+			sweep.nextKey = slices.Clone(entry.Key)
 			return deleted, 0, nil
 		}
-		value, valueErr := entries.Value()
-		index, err := decodeIndexValue(value)
-		if err := cmp.Or(valueErr, err); err != nil {
-			return deleted, 0, err
+		if entry.Version < swept.versionCount {
+			deleted = append(deleted, sweptEntry{swept.space, slices.Clone(entry.Key)})
 		}
-		if index < swept.versionCount {
-			deleted = append(deleted, sweptEntry{swept.space, slices.Clone(entries.Key())})
-		}
-		maxBytes -= len(entries.Key()) + len(value)
+		maxBytes -= len(entry.Key) + versionBytes
 	}
 	sweep.spaces, sweep.nextKey = sweep.spaces[1:], nil
 	return deleted, maxBytes, entries.Err()

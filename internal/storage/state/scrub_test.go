@@ -120,11 +120,11 @@ func TestScrubDetectsDamageThatNeedsARebuild(t *testing.T) {
 		"state/logs/results.tree":                    statetest.FlipMiddleBit,
 		statetest.GetLogPath(testTableID, "records"): func(content []byte) []byte { return content[:100] },
 	}
-	indexFiles, err := peer.disk.List("state/index")
+	indexFiles, err := peer.disk.List("state/runs")
 	require.NoError(t, err)
 	for _, name := range indexFiles {
-		if strings.HasSuffix(name, ".sst") {
-			edits["state/index/"+name] = statetest.FlipMiddleBit
+		if strings.HasSuffix(name, ".run") {
+			edits["state/runs/"+name] = statetest.FlipMiddleBit
 		}
 	}
 	require.Len(t, edits, 4)

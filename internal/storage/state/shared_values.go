@@ -38,12 +38,11 @@ func (target *tableStore) listOmittedValues(version *proof.Version) ([]table.Lar
 	if version.Height >= store.format.sharingHeight {
 		return store.listSharedValues(version), nil
 	}
-	value, found, err := store.lsm.AppendValue(nil, newSpace(spaceJoinedSharing, 0, 0), canon.AppendUint64(nil, target.id))
+	firstIndex, _, found, err := store.lsm.Get(newSpace(spaceJoinedSharing, 0, 0), canon.AppendUint64(nil, target.id))
 	if !found {
 		return nil, err
 	}
-	firstIndex, err := decodeIndexValue(value)
-	return listJoinedValues(version, firstIndex), err
+	return listJoinedValues(version, firstIndex), nil
 }
 
 // appendJoinedVersion appends an unverified version of a join plan.

@@ -174,11 +174,11 @@ func (store *Store) openFiles() (err error) {
 	if err := store.files.LoadChunks(); err != nil {
 		return err
 	}
-	store.lsm, err = lsm.Open(lsm.Options{
-		Directory: options.FS.PathJoin(options.Directory, "index"), FS: options.FS,
+	store.lsm, err = lsm.OpenMigrated(lsm.Options{
+		Directory: options.FS.PathJoin(options.Directory, "runs"), FS: options.FS,
 		CacheBytes: options.CacheBytes * 47 / 128, FilterBytes: options.CacheBytes / 4, Logger: options.Logger, OnFailure: store.setFailure,
-		CanPause: store.canPauseDiskWork,
-	})
+		CanPause: store.canPauseDiskWork, HasPointLookups: hasPointLookups,
+	}, options.FS.PathJoin(options.Directory, "index"), convertPebbleValue)
 	if err != nil {
 		return err
 	}

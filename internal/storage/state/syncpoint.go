@@ -17,7 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// A sync point first flushes the logs and then commits, in one atomic LSM ingestion, the index and
+// A sync point first flushes the logs and then commits, in one atomic change of the LSM, the index and
 // bitmap changes with the manifests that say how much of each log is valid. Nothing is updated in
 // place, so a crash at any moment leaves the previous sync point intact.
 //
@@ -213,7 +213,6 @@ func (store *Store) syncChanges() error {
 	store.dropIdleBuffers()
 	point, err := store.captureSyncPoint()
 	if point == nil {
-		store.lsm.ReleaseIterators()
 		return err
 	}
 	if err := store.writeSyncPoint(point); err != nil {

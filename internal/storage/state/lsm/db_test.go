@@ -2,12 +2,13 @@ package lsm
 
 import (
 	"bytes"
-	"encoding/binary"
-	"log/slog"
+	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -17,174 +18,181 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/durable/crashfs"
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
+	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
-func openDB(t testing.TB, fileSystem vfs.FS, directory string, filterBytes int64) *DB {
-	db, err := Open(Options{
-		Directory: directory, FS: fileSystem, CacheBytes: 96 << 20, FilterBytes: filterBytes,
-		Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { t.Error(err) },
-	})
+// model maps each space, followed by a key, to its value.
+type model map[string]string
+
+func readModel(t testing.TB, db *DB) model {
+	content := model{}
+	spaces, err := db.ListSpaces(Space{}, Space{0xff})
 	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, db.Close()) })
-	return db
+	for _, space := range spaces {
+		require.NoError(t, db.VisitRange(space, nil, nil, func(key, value []byte) { content[string(space[:])+string(key)] = string(value) }))
+	}
+	return content
 }
 
-func encodeKey(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
-
-// The lookups between two commits exhaust the gap cache and start filter builds, which run during
-// the following lookups and commits.
-func TestGapsAndFiltersNeverHideAKey(t *testing.T) {
-	const keyRange = 400_000
-	random, db := rand.New(rand.NewPCG(1, 2)), openDB(t, vfs.NewMem(), "index", 1<<20)
-	space, nextSpace := Space{0: 1, 15: 0xff}, Space{0: 1, 14: 1}
-	exists := make([]bool, keyRange+20)
-	for height := range uint64(20) {
-		changes := map[uint64]bool{}
-		for range 4000 {
-			changes[random.Uint64N(keyRange)] = random.IntN(5) > 0
-		}
-		changedNumbers := slices.Sorted(maps.Keys(changes))
-		require.NoError(t, db.Commit(height+1, func(writer *Writer) {
-			for _, number := range changedNumbers {
-				exists[number] = changes[number]
-				if exists[number] {
-					writer.Set(space, encodeKey(number), encodeKey(number))
+// commitRandomChanges returns the content that the commit results in if it succeeds.
+func commitRandomChanges(db *DB, random *rand.Rand, old model) (model, error) {
+	changed := maps.Clone(old)
+	return changed, db.Commit(0, func(writer *Writer) {
+		for _, number := range random.Perm(4)[:1+random.IntN(3)] {
+			space, removalPercent := Space{byte(number)}, []int{10, 90}[random.IntN(4)/3]
+			for key := random.Uint64N(30); key < 300; key += 1 + random.Uint64N(10) {
+				name := string(space[:]) + string(encodeKey(key))
+				if random.IntN(100) < removalPercent {
+					writer.Delete(space, encodeKey(key))
+					delete(changed, name)
 				} else {
-					writer.Delete(space, encodeKey(number))
+					changed[name] = strings.Repeat(fmt.Sprint(random.Uint32()), 40*number)
+					writer.Set(space, encodeKey(key), []byte(changed[name]))
 				}
 			}
-			writer.Set(nextSpace, nil, nil)
-		}))
-		for range 200 {
-			lower := random.Uint64N(keyRange)
-			requireRange(t, db, space, exists, lower, lower+random.Uint64N(20))
 		}
-		for _, changed := range changedNumbers {
-			for _, number := range []uint64{random.Uint64N(keyRange), changed, keyRange} {
-				value, found, err := db.AppendValue(nil, space, encodeKey(number))
-				require.True(t, err == nil && found == exists[number] && found == bytes.Equal(value, encodeKey(number)), "number=%d", number)
-				require.False(t, found && db.IsKnownAbsent(space, encodeKey(number)))
-			}
-		}
-	}
-	db.filterBuilds.Wait()
-	require.Greater(t, len(db.getFilterState(space).complete.Load().words), missesBeforeFilter*filterBitsPerKey/64)
+	})
 }
 
-func requireRange(t *testing.T, db *DB, space Space, exists []bool, lower, upper uint64) {
-	var expected, actual []uint64
-	for number := lower; number < upper; number++ {
-		if exists[number] {
-			expected = append(expected, number)
+// Each seed fails one operation of a commit or merge, and cuts the power of a copy of the disk just before it.
+func TestFailedIOAndPowerLossLeaveAWholeCommit(t *testing.T) {
+	for seed := range uint64(200) {
+		random, disk := rand.New(rand.NewPCG(seed, 0)), crashfs.New()
+		var remainingCount atomic.Int64
+		var crashed atomic.Pointer[crashfs.FS]
+		faulty := errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if remainingCount.Add(-1) != 0 {
+				return nil
+			}
+			crashed.Store(disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: int(seed%3) * 50, RNG: rand.New(rand.NewPCG(seed, 1))}))
+			return syscall.EIO
+		}))
+		db, err := Open(buildOptions(faulty, "index"))
+		require.NoError(t, err)
+		remainingCount.Store(int64(seed + 1))
+		previous, attempted := model{}, model{}
+		for crashed.Load() == nil {
+			previous = attempted
+			attempted, err = commitRandomChanges(db, random, previous)
+			db.background.Wait()
+		}
+		if err == nil {
+			previous = attempted
+		}
+		require.Equal(t, previous, readModel(t, db), "seed=%d", seed)
+		require.NoError(t, db.Close())
+		for _, reopenedDisk := range []vfs.FS{disk, crashed.Load()} {
+			reopened := openDB(t, reopenedDisk, "index", 0)
+			actual := readModel(t, reopened)
+			require.True(t, maps.Equal(actual, previous) || maps.Equal(actual, attempted), "seed=%d", seed)
+			require.NoError(t, reopened.VerifyChecksums(func() error { return nil }))
+			requireNoSurplusFiles(t, reopened)
 		}
 	}
-	iterator, err := db.ScanRange(space, encodeKey(lower), encodeKey(upper), false)
+}
+
+func requireNoSurplusFiles(t *testing.T, db *DB) {
+	expected := []string{lockName, manifestName}
+	for file := range db.current.Load().usedBytes {
+		expected = append(expected, formatRunFileName(file.number))
+	}
+	actual, err := db.options.FS.List("index")
 	require.NoError(t, err)
-	if iterator != nil {
-		defer iterator.Close()
-		for iterator.Next() {
-			actual = append(actual, binary.BigEndian.Uint64(iterator.Key()))
-		}
-	}
-	require.Equal(t, expected, actual)
+	require.ElementsMatch(t, expected, actual)
 }
 
-func readCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+func TestMergesKeepTheContentAndOpenIterators(t *testing.T) {
+	random, db := rand.New(rand.NewPCG(1, 2)), openDB(t, vfs.NewMem(), "index", 0)
+	expected, expectedValues := model{}, []string(nil)
+	var pinned *Iterator
+	readValues := func() (values []string) {
+		require.NoError(t, pinned.VisitRange(nil, nil, func(_, value []byte) { values = append(values, string(value)) }))
+		return values
+	}
+	for commit := range 150 {
+		var err error
+		expected, err = commitRandomChanges(db, random, expected)
+		require.NoError(t, err)
+		require.Equal(t, expected, readModel(t, db))
+		if commit == 10 {
+			pinned, err = db.NewIterator(Space{3})
+			require.NoError(t, err)
+			defer pinned.Close()
+			expectedValues = readValues()
+		}
+	}
+	db.background.Wait()
+	require.NotEmpty(t, expectedValues)
+	require.Equal(t, expectedValues, readValues())
+	require.Less(t, db.merges.longestRunCount.Load(), int64(8))
+	requireNoSurplusFiles(t, db)
 }
 
-// BenchmarkSyncPoints commits 500,000 entries per iteration: a quarter with random keys, the others
-// in three indexes that grow at 120 points with 5% uniform keys. Run it with -benchtime 80x.
-func BenchmarkSyncPoints(b *testing.B) {
-	const spaceCount, keysPerSpace, lookupCount = 4, 125_000, 100_000
-	random, db := rand.New(rand.NewPCG(1, 2)), openDB(b, vfs.Default, b.TempDir(), 64<<20)
-	var commitTime time.Duration
-	var samples []uint64
-	var sequence uint64
-	for b.Loop() {
-		var numbers [spaceCount][]uint64
-		for range keysPerSpace {
-			sequence += 16
-			numbers[0] = append(numbers[0], random.Uint64())
-			for space := 1; space < spaceCount; space++ {
-				number := sequence
-				if random.IntN(20) == 0 {
-					number = random.Uint64N(sequence)
-				}
-				numbers[space] = append(numbers[space], random.Uint64N(120)<<40|number)
-			}
-		}
-		samples = append(samples, numbers[1][:2000]...)
-		for space := range numbers {
-			slices.Sort(numbers[space])
-		}
-		start := readCPUTime()
-		require.NoError(b, db.Commit(sequence, func(writer *Writer) {
-			var key [14]byte
-			for space := range numbers {
-				for _, number := range slices.Compact(numbers[space]) {
-					binary.BigEndian.PutUint64(key[:], number)
-					writer.Set(Space{byte(space)}, key[:], key[4:8])
-				}
-			}
-		}))
-		for db.pebble.Metrics().Compact.NumInProgress > 0 {
-			time.Sleep(20 * time.Millisecond)
-		}
-		commitTime += readCPUTime() - start
+func TestIdleSpacesShareFilesAndRemovedSpacesFreeThem(t *testing.T) {
+	const spaceCount = 3 * maxSmallFileCount
+	db := openDB(t, vfs.NewMem(), "index", 0)
+	for number := range byte(spaceCount) {
+		require.NoError(t, db.Commit(0, func(writer *Writer) { writer.Set(Space{number}, nil, bytes.Repeat([]byte{number}, 50_000)) }))
 	}
-	b.ReportMetric(float64(commitTime)/float64(b.N*spaceCount*keysPerSpace), "cpu-ns/entry")
-	measureLookups := func(unit string, space Space, getNumber func() uint64) {
-		start, key := readCPUTime(), make([]byte, 14)
-		for range lookupCount {
-			binary.BigEndian.PutUint64(key, getNumber())
-			if _, _, err := db.AppendValue(nil, space, key); err != nil {
-				b.Fatal(err)
-			}
+	db.background.Wait()
+	require.LessOrEqual(t, len(db.current.Load().usedBytes), maxSmallFileCount+2)
+	require.Len(t, readModel(t, db), spaceCount)
+	require.NoError(t, db.Commit(0, func(writer *Writer) {
+		for number := range byte(spaceCount - 1) {
+			writer.Delete(Space{number}, nil)
 		}
-		db.filterBuilds.Wait()
-		b.ReportMetric(float64(readCPUTime()-start)/lookupCount, unit)
+	}))
+	db.background.Wait()
+	files := db.current.Load().listFiles()
+	require.Len(t, files, 1)
+	require.Less(t, files[0].length, uint64(110_000))
+}
+
+func TestCommitWaitsForMergesOnlyAtTheLimit(t *testing.T) {
+	unblock := make(chan struct{})
+	db := openDB(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if strings.Contains(operation.Path, "merge-") {
+			<-unblock
+		}
+		return nil
+	})), "index", 0)
+	commitKey := func() error { return db.Commit(0, func(writer *Writer) { writer.Set(Space{}, nil, nil) }) }
+	for range maxRunCount {
+		require.NoError(t, commitKey())
 	}
-	measureLookups("cpu-ns/present-key", Space{1}, func() uint64 { return samples[random.IntN(len(samples))] })
-	for range 2 { // The first round builds the filter.
-		measureLookups("cpu-ns/absent-key", Space{0}, random.Uint64)
-	}
+	result := make(chan error)
+	go func() { result <- commitKey() }()
+	require.Eventually(t, func() bool {
+		db.viewMutex.Lock()
+		defer db.viewMutex.Unlock()
+		return db.merges.finished != nil
+	}, time.Minute, time.Millisecond)
+	require.Len(t, db.getSpace(Space{}).runs, maxRunCount)
+	close(unblock)
+	require.NoError(t, <-result)
 }
 
 func TestCommitAsksWhetherToPause(t *testing.T) {
 	db, callCount := openDB(t, vfs.NewMem(), "index", 0), 0
 	db.options.CanPause = func() bool { callCount++; return false }
-	require.NoError(t, db.Commit(1, func(writer *Writer) {
-		for number := uint64(0); callCount == 0 && number < 1<<20; number++ {
-			writer.Set(Space{1}, encodeKey(number), nil)
-		}
-	}))
+	require.NoError(t, db.Commit(1, func(writer *Writer) { writer.Set(Space{1}, nil, nil) }))
 	require.Positive(t, callCount)
 }
 
 func TestOpenDistinguishesDamageFromFailedIO(t *testing.T) {
-	tryOpen := func(disk vfs.FS) (*DB, error) {
-		return Open(Options{Directory: "index", FS: disk, CacheBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler), OnFailure: func(error) {}})
-	}
 	// An empty content removes the file.
-	for _, damage := range []struct{ namePart, content string }{{".sst", ""}, {".sst", "short"}, {"MANIFEST-", ""}, {"OPTIONS-", "[Options]\n  comparer=other\n"}} {
+	for _, damage := range []struct{ name, content string }{{"000001.run", ""}, {"000001.run", "short"}, {manifestName, ""}, {manifestName, "short"}} {
 		disk := vfs.NewMem()
-		db, err := tryOpen(disk)
+		db, err := Open(buildOptions(disk, "index"))
 		require.NoError(t, err)
 		require.NoError(t, db.Commit(1, func(writer *Writer) { writer.Set(Space{1}, []byte("key"), nil) }))
-		require.NoError(t, db.Close())
-		names, err := disk.List("index")
-		require.NoError(t, err)
-		slices.Sort(names)
-		path := "index/" + names[slices.IndexFunc(names, func(name string) bool { return strings.Contains(name, damage.namePart) })]
-		require.NoError(t, disk.Remove(path))
+		require.NoError(t, errors.Join(db.Close(), disk.Remove("index/"+damage.name)))
 		if damage.content != "" {
-			require.NoError(t, durable.WriteFile(disk, path, []byte(damage.content)))
+			require.NoError(t, durable.WriteFile(disk, "index/"+damage.name, []byte(damage.content)))
 		}
-		_, err = tryOpen(disk)
+		_, err = Open(buildOptions(disk, "index"))
 		require.ErrorIs(t, err, appendfile.ErrCorrupt, "%+v", damage)
 	}
 
@@ -197,8 +205,34 @@ func TestOpenDistinguishesDamageFromFailedIO(t *testing.T) {
 		return nil
 	}))
 	for _, disk := range []vfs.FS{locked, full} {
-		_, err := tryOpen(disk)
+		_, err := Open(buildOptions(disk, "index"))
 		require.Error(t, err)
-		require.NotErrorIs(t, err, appendfile.ErrCorrupt)
+		require.NotErrorIs(t, err, durable.ErrCorrupt)
 	}
+}
+
+func TestReadsFailAfterClose(t *testing.T) {
+	db, err := Open(buildOptions(vfs.NewMem(), "index"))
+	require.NoError(t, err)
+	require.NoError(t, db.Close())
+	require.False(t, db.IsKnownAbsent(Space{}, nil) || db.IsKnownEmpty(Space{}, nil, nil) || db.IsPrefixKnownAbsent(Space{}, nil, 1))
+	_, _, _, err = db.Get(Space{}, nil)
+	require.ErrorIs(t, err, ErrClosed)
+}
+
+func FuzzManifest(f *testing.F) {
+	db := openDB(f, vfs.NewMem(), "index", 0)
+	_, err := commitRandomChanges(db, rand.New(rand.NewPCG(1, 2)), model{})
+	require.NoError(f, err)
+	valid, err := manifestFormat.ReadFile(db.options.FS, db.getPath(manifestName))
+	require.NoError(f, err)
+	f.Add(valid)
+	f.Add(canon.AppendUvarint(nil, uint64(1<<60)))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if runs, _, err := decodeManifest(encoded); err == nil {
+			for _, run := range slices.Concat(slices.Collect(maps.Values(runs))...) {
+				require.LessOrEqual(t, uint64(run.Offset)+run.Length, run.file.length)
+			}
+		}
+	})
 }

@@ -1,15 +1,11 @@
 package lsm
 
 import (
-	"math"
-	"math/bits"
 	"sync/atomic"
-
-	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/base/pacing"
+	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
@@ -19,11 +15,10 @@ const (
 	// A filter has 0.5% false positives at its capacity, and 3% at twice as many keys.
 	filterBitsPerKey        = 16
 	lookupsPerFalsePositive = 32
-	filterProbeCount        = 4
 )
 
 // keyFilter is a Bloom filter over all keys of one space. The bits of a key lie in one word, so a
-// lookup costs one cache miss however large the space is, where Pebble opens one file per level.
+// lookup costs one cache miss however large the space is, where a seek reads blocks of every run.
 type keyFilter struct {
 	words []atomic.Uint64
 	// valueCount is the argument of cutPrefix for each key.
@@ -33,19 +28,15 @@ type keyFilter struct {
 }
 
 func (filter *keyFilter) hashKey(key []byte) uint64 {
-	return xxhash.Sum64(cutPrefix(key, filter.valueCount))
+	return sortedrun.HashKey(cutPrefix(key, filter.valueCount))
 }
 
 func (filter *keyFilter) locateKey(key []byte) (word *atomic.Uint64, mask uint64) {
-	return filter.locateHash(xxhash.Sum64(key))
+	return filter.locateHash(sortedrun.HashKey(key))
 }
 
-// locateHash is part of the format of a stored filter. A crafted collision costs one seek, as an existing key does.
 func (filter *keyFilter) locateHash(hash uint64) (word *atomic.Uint64, mask uint64) {
-	for probe := range filterProbeCount {
-		mask |= 1 << (hash >> (6 * probe) % 64)
-	}
-	index, _ := bits.Mul64(hash, uint64(len(filter.words)))
+	index, mask := sortedrun.LocateHash(hash, len(filter.words))
 	return &filter.words[index], mask
 }
 
@@ -89,8 +80,6 @@ type filterState struct {
 	complete    atomic.Pointer[keyFilter]
 	missCount   atomic.Int64
 	hadLongSeek atomic.Bool
-	// hadBulkDelete is set once a commit has deleted minBulkDeleteCount keys of the space without setting one in between.
-	hadBulkDelete atomic.Bool
 
 	// fileBytes is the valid length of the file that holds complete, or 0. DB.commitMutex guards both fields.
 	fileBytes     int64
@@ -158,15 +147,7 @@ func (db *DB) recordMiss(space Space, state *filterState, valueCount int) {
 	if count := state.missCount.Add(weight); count < missesBeforeFilter || count-weight >= missesBeforeFilter {
 		return
 	}
-	db.closeMutex.RLock()
-	defer db.closeMutex.RUnlock()
-	if !db.isClosed.Load() {
-		db.filterBuilds.Go(func() {
-			if err := db.buildFilter(space, state, valueCount); err != nil && !db.isClosed.Load() {
-				db.reportFailure(err)
-			}
-		})
-	}
+	db.startBackgroundWork(func() error { return db.buildFilter(space, state, valueCount) })
 }
 
 // buildFilter replaces the filter of a space. If the memory budget allows no useful one, it leaves
@@ -174,16 +155,12 @@ func (db *DB) recordMiss(space Space, state *filterState, valueCount int) {
 func (db *DB) buildFilter(space Space, state *filterState, valueCount int) error {
 	// Until the first filter is complete, every absent key costs a seek.
 	pacer := &pacing.Pacer{CanPause: func() bool { return state.complete.Load() != nil && db.canPause() }}
-	keyCount, err := db.estimateKeyCount(space, pacer)
-	if err != nil {
-		return err
-	}
-	filter := db.startFilter(state, max(db.computeFilterCapacity(keyCount), missesBeforeFilter), valueCount)
+	filter := db.startFilter(state, max(db.computeFilterCapacity(db.estimateKeyCount(space)), missesBeforeFilter), valueCount)
 	if filter == nil {
 		return nil
 	}
 	writer := filterWriter{filter: filter}
-	if _, err := db.visitKeys(space, math.MaxInt64, pacer, func(key []byte) { writer.addKey(key) }); err != nil {
+	if err := db.visitKeys(space, pacer, func(key []byte) { writer.addKey(key) }); err != nil {
 		return err
 	}
 	writer.flushHashes()
@@ -195,22 +172,14 @@ func (db *DB) buildFilter(space Space, state *filterState, valueCount int) error
 	return nil
 }
 
-// estimateKeyCount counts the keys of a small space. For a larger one it saves that scan, and returns
-// the number of entries in the files that overlap the space, which is an upper bound.
-func (db *DB) estimateKeyCount(space Space, pacer *pacing.Pacer) (int64, error) {
-	const maxCountedKeys = 1 << 18
-	if keyCount, err := db.visitKeys(space, maxCountedKeys, pacer, func([]byte) {}); keyCount < maxCountedKeys || err != nil {
-		return keyCount, err
-	}
-	end := space.getSuccessor()
-	levels, err := db.pebble.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter(space[:], end[:]))
-	var entryCount int64
-	for _, files := range levels {
-		for _, file := range files {
-			entryCount += int64(file.Properties.NumEntries - file.Properties.NumDeletions)
+// estimateKeyCount returns an upper bound.
+func (db *DB) estimateKeyCount(space Space) (keyCount int64) {
+	if content := db.getSpace(space); content != nil {
+		for _, run := range content.runs {
+			keyCount += int64(run.EntryCount - run.RemovedCount)
 		}
 	}
-	return entryCount, classifyError(err)
+	return keyCount
 }
 
 // startFilter installs an empty filter between two commits, so that each key is either visible to
@@ -223,7 +192,7 @@ func (db *DB) startFilter(state *filterState, keyCount int64, valueCount int) *k
 		oldWordCount = int64(len(old.words))
 	}
 	wordCount := min(keyCount*filterBitsPerKey/64, db.options.FilterBytes/8-db.filterWordCount+oldWordCount)
-	if wordCount <= oldWordCount || wordCount*64 < keyCount*filterProbeCount {
+	if wordCount <= oldWordCount || wordCount*64 < keyCount*sortedrun.FilterProbeCount {
 		return nil
 	}
 	db.filterWordCount += wordCount - oldWordCount
@@ -231,22 +200,23 @@ func (db *DB) startFilter(state *filterState, keyCount int64, valueCount int) *k
 	return state.building
 }
 
-// visitKeys visits the first maxCount keys of a space and returns their number.
-func (db *DB) visitKeys(space Space, maxCount int64, pacer *pacing.Pacer, visit func(key []byte)) (count int64, err error) {
+func (db *DB) visitKeys(space Space, pacer *pacing.Pacer, visit func(key []byte)) error {
 	const keysPerStep = 256
 	iterator, err := db.NewIterator(space)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer iterator.Close()
-	for ; count < maxCount && iterator.Next(); count++ {
-		if db.isClosed.Load() {
-			return count, ErrClosed
-		}
+	for entry, count := iterator.NextChange(), 0; entry != nil; entry, count = iterator.NextChange(), count+1 {
 		if count%keysPerStep == 0 {
+			if db.isClosed.Load() {
+				return ErrClosed
+			}
 			pacer.PauseIfDue()
 		}
-		visit(iterator.Key())
+		if !entry.IsRemoved {
+			visit(entry.Key)
+		}
 	}
-	return count, iterator.Err()
+	return iterator.Err()
 }

@@ -28,14 +28,15 @@ import (
 var filterFormat = durable.Format{Name: "vinterdb key filter", Version: 1}
 
 const (
-	minStoredWordCount = 1 << 16
-	wordsPerRecord     = 1 << 16
+	filterDirectoryName = "filters"
+	minStoredWordCount  = 1 << 16
+	wordsPerRecord      = 1 << 16
 	// The words are rewritten when the journal has added this fraction of their size.
 	journalSizeDivisor = 8
 )
 
 func (db *DB) getFilterPath(name string) string {
-	return db.options.FS.PathJoin(db.options.Directory, "filters", name)
+	return db.options.FS.PathJoin(db.options.Directory, filterDirectoryName, name)
 }
 
 // saveFilters makes the filters' files valid for the commit of height, and keeps them valid for the previous one.
@@ -83,7 +84,7 @@ func (db *DB) writeFilterFile(path string, space Space, filter *keyFilter) (size
 	if err != nil {
 		return 0, err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: targetFileBytes})
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
 	writeRecord := func(record []byte) {
 		size += int64(len(record))
 		if err == nil {

@@ -62,7 +62,7 @@ func TestStoredFilterSurvivesPowerLossAndRewrites(t *testing.T) {
 		_, hasFilter := reopenAt(t, disk.CrashClone(vfs.CrashCloneCfg{}), height, testFilterBytes)
 		require.True(t, hasFilter)
 
-		// A crash between the filter's write and the ingestion leaves the file one commit ahead.
+		// A crash between the filter's write and the manifest leaves the file one commit ahead.
 		content, err := durable.ReadFile(disk, filterPath)
 		require.NoError(t, err)
 		require.Less(t, len(content), 8*len(db.getFilterState(filteredSpace).complete.Load().words)*5/4)

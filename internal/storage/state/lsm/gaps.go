@@ -11,14 +11,14 @@ import (
 const (
 	// probeCost is the number of hits that earn one probe.
 	probeCost = 4
-	// initialProbeCredit is what one readState spends on a space without any hit.
+	// initialProbeCredit is what a space spends between two changes without any hit.
 	initialProbeCredit = 512 * probeCost
 	maxGapCount        = 4096
 	// maxUnfilteredGapCount is the number of gaps from which finding them again after each commit costs more than a filter.
 	maxUnfilteredGapCount = 256
 )
 
-// gap is a range [lower, upper) without keys. A nil upper is the end of the space.
+// gap is a range [lower, upper) without entries, not even removed ones. A nil upper is the end of the space.
 type gap struct {
 	lower, upper []byte
 	// upperPrefix decides most comparisons without a CPU cache miss.
@@ -37,7 +37,7 @@ func (known gap) extendsTo(upper []byte) bool {
 }
 
 // gapCache remembers empty ranges of one space. Applications mostly insert, and then look up, keys
-// at the ends of a few ascending ranges, so one seek per range answers all such lookups of one readState.
+// at the ends of a few ascending ranges, so one seek per range answers all such lookups until the space changes.
 //
 // Finding a gap takes a seek that cannot use Bloom filters. Each one spends credit and each hit
 // earns it, so spaces with random keys stop probing.
@@ -46,6 +46,8 @@ type gapCache struct {
 	gaps   []gap // Disjoint and ascending.
 	credit int
 }
+
+func newGapCache() *gapCache { return &gapCache{credit: initialProbeCredit} }
 
 // findGap returns the index of the first gap that ends after key.
 func (cache *gapCache) findGap(key []byte) int {
@@ -70,6 +72,11 @@ func (cache *gapCache) getGap(key []byte) (known gap, found bool) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	return cache.useGap(key)
+}
+
+func (cache *gapCache) coversRange(lower, upper []byte) bool {
+	known, found := cache.getGap(lower)
+	return found && known.extendsTo(upper)
 }
 
 // lookUpGap returns the gap that contains key. Without one, it says whether to probe for it.

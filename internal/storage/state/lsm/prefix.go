@@ -3,8 +3,7 @@ package lsm
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -21,39 +20,40 @@ func cutPrefix(key []byte, valueCount int) []byte {
 
 // IsPrefixKnownAbsent reports whether a filter or a gap rules out all keys that start with prefix, which has valueCount values.
 func (db *DB) IsPrefixKnownAbsent(space Space, prefix []byte, valueCount int) bool {
-	cache := db.getSpaceCache(space)
-	if cache.filter.excludesKey(prefix, valueCount) {
+	content := db.getSpace(space)
+	if content == nil || content.filter.excludesKey(prefix, valueCount) {
 		return true
 	}
-	known, found := cache.gaps.getGap(prefix)
+	known, found := content.gaps.getGap(prefix)
 	return found && !bytes.HasPrefix(known.upper, prefix)
 }
 
 // HasPrefix reports whether a key starts with prefix, which has valueCount values.
 func (db *DB) HasPrefix(space Space, prefix []byte, valueCount int) (found bool, _ error) {
-	cache, upper := db.getSpaceCache(space), table.AppendPrefixEnd(bytes.Clone(prefix))
-	known, isInGap, shouldProbe := cache.gaps.lookUpGap(prefix)
-	if isInGap {
-		return !known.extendsTo(upper), nil
-	}
-	iterator, err := db.acquireIterator(cache)
+	iterator, err := db.NewIterator(space)
 	if err != nil {
 		return false, err
 	}
 	defer iterator.Close()
-	iterator.pebble.ResetStats()
-	if shouldProbe {
-		iterator.probeGap(prefix, upper)
-		found = iterator.isProbed
-	} else {
-		iterator.SetRange(prefix, upper, false)
-		found = iterator.Next()
+	content, upper := iterator.content, table.AppendPrefixEnd(bytes.Clone(prefix))
+	known, isInGap, shouldProbe := content.gaps.lookUpGap(prefix)
+	if isInGap && known.extendsTo(upper) {
+		return false, nil
 	}
-	if !found && (!shouldProbe || cache.gaps.hasManyGaps()) {
-		db.recordMiss(space, cache.filter, valueCount)
+	if !shouldProbe {
+		iterator.Select(sortedrun.Selection{Lower: prefix, Upper: upper})
 	}
-	if iterator.pebble.Stats().ForwardStepCount[pebble.InternalIterCall] > maxShortSeekSteps {
-		cache.filter.hadLongSeek.Store(true)
+	if !shouldProbe || iterator.probeGap(prefix, upper) {
+		entry, removedCount := iterator.NextChange(), 0
+		for ; entry != nil && entry.IsRemoved; entry = iterator.NextChange() {
+			removedCount++
+		}
+		if found = entry != nil; removedCount > maxShortSeekSteps {
+			content.filter.hadLongSeek.Store(true)
+		}
+	}
+	if !found && (!shouldProbe || content.gaps.hasManyGaps()) {
+		db.recordMiss(space, content.filter, valueCount)
 	}
 	return found, iterator.Err()
 }
@@ -61,4 +61,7 @@ func (db *DB) HasPrefix(space Space, prefix []byte, valueCount int) (found bool,
 const maxShortSeekSteps = 256
 
 // HadLongSeek reports whether HasPrefix has ever passed more than maxShortSeekSteps removed entries of space.
-func (db *DB) HadLongSeek(space Space) bool { return db.getSpaceCache(space).filter.hadLongSeek.Load() }
+func (db *DB) HadLongSeek(space Space) bool {
+	state := db.filters.Get(space)
+	return state != nil && state.hadLongSeek.Load()
+}

@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"bytes"
 	"encoding/binary"
 	"sync"
 	"sync/atomic"
@@ -9,16 +10,8 @@ import (
 // Space is the fixed-length prefix that separates independent sets of keys.
 type Space [16]byte
 
-// getSuccessor returns the first space after this one.
-func (space Space) getSuccessor() Space {
-	for index := len(space) - 1; index >= 0; index-- {
-		space[index]++
-		if space[index] != 0 {
-			break
-		}
-	}
-	return space
-}
+// CompareSpaces orders spaces by their bytes.
+func CompareSpaces(left, right Space) int { return bytes.Compare(left[:], right[:]) }
 
 func (space *Space) computeHash() int {
 	const multiplier = 0x9e3779b97f4a7c15

@@ -2,6 +2,7 @@ package sortedrun
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -36,24 +37,27 @@ func TestSortAgreesWithAComparisonSort(t *testing.T) {
 
 func TestMergeSortsMoreRunsThanItOpens(t *testing.T) {
 	fileSystem, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 1))
-	var paths, expected, actual []string
+	var paths []string
 	var buffer Buffer
-	for run := range 2*maxOpenRuns + 3 {
+	expected, actual := map[string]uint64{}, map[string]uint64{}
+	for run := range uint64(2*maxOpenRuns + 3) {
 		buffer.Reset()
 		// The keys differ before, at and after the end of the prefix, and some only by trailing zeros.
-		for range random.IntN(4) + 5000*max(0, 1-run) {
+		for range random.IntN(4) + 5000*max(0, 1-int(run)) {
 			key := strings.Repeat("\x00", random.IntN(20)) + strings.Repeat(fmt.Sprint(random.IntN(100)), random.IntN(2))
-			buffer.Add([]byte(key), uint64(len(key)))
-			expected = append(expected, key)
+			if version, exists := expected[key]; !exists || version != run {
+				buffer.Add([]byte(key), run)
+				expected[key] = run
+			}
 		}
 		paths = append(paths, fmt.Sprint("/", run))
 		require.NoError(t, buffer.WriteRun(fileSystem, paths[run]))
 	}
-	require.NoError(t, Merge(fileSystem, paths, func(key []byte, version uint64) error {
-		require.Len(t, key, int(version))
-		actual = append(actual, string(key))
+	var keys []string
+	require.NoError(t, MergeFiles(fileSystem, paths, func(entry *Entry) error {
+		keys, actual[string(entry.Key)] = append(keys, string(entry.Key)), entry.Version
 		return nil
 	}))
-	slices.Sort(expected)
+	require.Equal(t, slices.Sorted(maps.Keys(expected)), keys)
 	require.Equal(t, expected, actual)
 }

@@ -1,0 +1,89 @@
+package lsm
+
+import "slices"
+
+// journal/index-runs.md has the measurements behind these constants.
+const (
+	// mergeWidth is the number of runs of similar size that are merged at once.
+	mergeWidth = 4
+	// Runs below smallRunBytes are merged in pairs, and those below minRunBytes count as equal.
+	smallRunBytes = 256 << 10
+	minRunBytes   = 16 << 10
+	// Merges of more than largeMergeBytes run beside the others, so that they delay no small one.
+	largeMergeBytes = 128 << 20
+	// Once more than maxSmallFileCount files use less than smallFileBytes each, their runs move into one.
+	smallFileBytes    = 2 << 20
+	maxSmallFileCount = 32
+)
+
+// selectMergedRuns returns the number of newest runs to merge, which have at most maxBytes in total.
+func selectMergedRuns(runs []*storedRun, maxBytes uint64, includesOldest bool) (runCount int) {
+	var newerBytes, entryCount, removedCount uint64
+	for index, run := range slices.Backward(runs) {
+		length, isOldest := max(run.Length, minRunBytes), index == 0 && includesOldest
+		if newerBytes+length > maxBytes {
+			break
+		}
+		entryCount, removedCount = entryCount+run.EntryCount, removedCount+run.RemovedCount
+		// The last two conditions bound the space of overwritten and of removed entries.
+		if newerBytes >= (mergeWidth-1)*length-length/2 || length <= smallRunBytes && newerBytes >= length ||
+			isOldest && index < len(runs)-2 && newerBytes >= 2*length || isOldest && 4*removedCount >= entryCount {
+			runCount = len(runs) - index
+		}
+		newerBytes += length
+	}
+	return runCount
+}
+
+// selectRewrittenFiles returns the files that are more than half unused, and the small ones if those are too many.
+func selectRewrittenFiles(usedBytes map[*runFile]uint64) map[*runFile]bool {
+	smallFileCount := 0
+	for _, length := range usedBytes {
+		if length < smallFileBytes {
+			smallFileCount++
+		}
+	}
+	isRewritten := map[*runFile]bool{}
+	for file, length := range usedBytes {
+		if 2*length < file.length || length < smallFileBytes && smallFileCount > maxSmallFileCount {
+			isRewritten[file] = true
+		}
+	}
+	return isRewritten
+}
+
+// mergeInput is consecutive runs of one space, which become one.
+type mergeInput struct {
+	space Space
+	runs  []*storedRun
+	// includesOldest allows the merge to drop removed entries.
+	includesOldest bool
+}
+
+func (input *mergeInput) countBytes() (length uint64) {
+	for _, run := range input.runs {
+		length += run.Length
+	}
+	return length
+}
+
+// listDueMerges returns disjoint inputs of at most maxBytes each, without the runs that are being merged.
+func (current *view) listDueMerges(isMerging map[*storedRun]bool, maxBytes uint64) (inputs []mergeInput) {
+	isRewritten := selectRewrittenFiles(current.usedBytes)
+	for space, content := range current.spaces {
+		runs, firstIdle := content.runs, len(content.runs)
+		for firstIdle > 0 && !isMerging[runs[firstIdle-1]] {
+			firstIdle--
+		}
+		first := len(runs) - selectMergedRuns(runs[firstIdle:], maxBytes, firstIdle == 0)
+		if first < len(runs) {
+			inputs = append(inputs, mergeInput{space, runs[first:], first == 0})
+		}
+		for index, run := range runs[:first] {
+			if isRewritten[run.file] && !isMerging[run] && run.Length <= maxBytes {
+				inputs = append(inputs, mergeInput{space, runs[index : index+1], index == 0})
+			}
+		}
+	}
+	return inputs
+}
