@@ -102,6 +102,7 @@ func BenchmarkBulkJobBesideTrade(b *testing.B) {
 func measureTrade(b *testing.B, network *clustertest.Cluster, db *sql.DB, job heavyJob) {
 	options := bench.NewOptions(bench.Trade)
 	options.Rates, options.ConnectionCount, options.StepDuration, options.ReceiptSampleSize = []int{50_000}, 3000, 8*time.Second, 1000
+	options.RetryRefusals = true
 	started := make(chan struct{})
 	signalStart := sync.OnceFunc(func() { close(started) })
 	benchmark, err := bench.New(bench.NewClusterTarget(&network.Manifest), options, progressListener(signalStart))

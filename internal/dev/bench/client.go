@@ -36,7 +36,9 @@ type client struct {
 	terminal  *tpcc.Terminal
 	warehouse int64
 
-	conn             *sqlclient.Conn
+	conn *sqlclient.Conn
+	// dropsRefusals ends an operation at error 1637.
+	dropsRefusals    bool
 	isInTransaction  bool
 	isOutcomeUnknown bool
 	values           []driver.Value
@@ -91,6 +93,7 @@ func (c *client) balanceConnection() {
 // runOperations sends transactions until the schedule ends: at the times of arrivals, or back to back if it is nil.
 func (c *client) runOperations(ctx context.Context, arrivals *arrivalProcess) error {
 	schedule, workload := c.benchmark.schedule, c.benchmark.options.Workload
+	c.dropsRefusals = arrivals != nil && !c.benchmark.options.RetryRefusals
 	for {
 		intendedStart := schedule.getElapsed()
 		if arrivals != nil {
@@ -118,7 +121,7 @@ func (c *client) runOperations(ctx context.Context, arrivals *arrivalProcess) er
 	}
 }
 
-// runOperation retries one transaction or read until it succeeds, times out or has an unknown
+// runOperation retries one transaction or read until it succeeds, times out, is dropped or has an unknown
 // outcome, and records the result. It returns only the errors that must end the run.
 func (c *client) runOperation(ctx context.Context, kind operationKind, intendedStart time.Duration) (isSuccessful bool, _ error) {
 	schedule := c.benchmark.schedule
@@ -127,7 +130,7 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 	needsDraw := true
 	backoff := time.Millisecond
 	c.isOutcomeUnknown = false
-	for !result.isSuccessful && !c.isOutcomeUnknown && schedule.getElapsed()-intendedStart < c.benchmark.options.Timeout && ctx.Err() == nil {
+	for !result.isRefused && !c.isOutcomeUnknown && schedule.getElapsed()-intendedStart < c.benchmark.options.Timeout && ctx.Err() == nil {
 		err := c.connect(ctx)
 		switch {
 		case err != nil:
@@ -161,6 +164,12 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 		case class == sqlclient.Conflict:
 			result.abortCount++
 			c.rollBack()
+		case class == sqlclient.Overloaded && c.dropsRefusals:
+			result.isRefused = true
+			c.rollBack()
+			if w.sourcePool != nil { // Otherwise refusals would empty the pools, and shift the mix to the first stages.
+				w.sourcePool.addID(c.generator, w.rowID)
+			}
 		default:
 			result.errorCount++
 			// Reconnecting to a party's only node would not help, and the handshakes would slow its catch-up.

@@ -51,6 +51,8 @@ type Options struct {
 	// Timeout limits each wait for a reply, and the time after which a transaction is not tried again.
 	Timeout         time.Duration
 	UseTextProtocol bool
+	// RetryRefusals makes an open loop retry after error 1637, as a closed loop does. The offered load then exceeds the rate.
+	RetryRefusals bool
 
 	// ReceiptSampleSize bounds the receipts that are kept for cryptographic verification.
 	ReceiptSampleSize int

@@ -33,17 +33,25 @@ func (h *latencyHistogram) getPercentiles() Percentiles {
 
 // operationResult describes one transaction or read with all of its attempts.
 type operationResult struct {
-	kind                               operationKind
-	partyIndex                         int
-	intendedStart, end                 time.Duration
-	isSuccessful, isOutcomeUnknown     bool
-	abortCount, emptyCount, errorCount int64
+	kind                                      operationKind
+	partyIndex                                int
+	intendedStart, end                        time.Duration
+	isSuccessful, isOutcomeUnknown, isRefused bool
+	abortCount, emptyCount, errorCount        int64
 }
 
 // accumulator sums the results of one group of operations.
 type accumulator struct {
-	counts  Counts
-	latency latencyHistogram
+	counts                  Counts
+	latency, refusalLatency latencyHistogram
+}
+
+func (a *accumulator) addLatency(result *operationResult, latency time.Duration) {
+	if result.isRefused {
+		a.refusalLatency.recordLatency(latency)
+	} else {
+		a.latency.recordLatency(latency)
+	}
 }
 
 func (a *accumulator) addCounts(result *operationResult) {
@@ -52,6 +60,8 @@ func (a *accumulator) addCounts(result *operationResult) {
 		a.counts.Completed++
 	case result.isOutcomeUnknown:
 		a.counts.UnknownOutcomes++
+	case result.isRefused:
+		a.counts.Refused++
 	default:
 		a.counts.TimedOut++
 	}
@@ -62,7 +72,8 @@ func (a *accumulator) addCounts(result *operationResult) {
 
 func (a *accumulator) getStatistics(name string, duration time.Duration) Statistics {
 	statistics := Statistics{
-		Name: name, Counts: a.counts, PerSecond: float64(a.counts.Completed) / duration.Seconds(), Latency: a.latency.getPercentiles(),
+		Name: name, Counts: a.counts, PerSecond: float64(a.counts.Completed) / duration.Seconds(),
+		Latency: a.latency.getPercentiles(), RefusalLatency: a.refusalLatency.getPercentiles(),
 	}
 	if a.counts.Aborts > 0 {
 		statistics.AbortRate = float64(a.counts.Aborts) / float64(a.counts.Aborts+a.counts.Completed)
@@ -129,16 +140,16 @@ func (r *recorder) getSecond(offset time.Duration) *secondAccumulators {
 
 // recordOperation counts an operation in the step in which it ended, so that a backlog never raises
 // the throughput, and its latency in the step in which it was due, so that none is omitted.
-// A failed operation has a latency of at least the timeout.
+// An operation that fails without a refusal has a latency of at least the timeout.
 func (r *recorder) recordOperation(result *operationResult) {
 	latency := result.end - result.intendedStart
-	if !result.isSuccessful {
+	if !result.isSuccessful && !result.isRefused {
 		latency = max(latency, r.timeout)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if step, isMeasured := r.schedule.findStep(result.intendedStart); isMeasured {
-		r.steps[step].visitAccumulators(result, func(a *accumulator) { a.latency.recordLatency(latency) })
+		r.steps[step].visitAccumulators(result, func(a *accumulator) { a.addLatency(result, latency) })
 	}
 	step, isMeasured := r.schedule.findStep(result.end)
 	if !isMeasured {
@@ -150,7 +161,7 @@ func (r *recorder) recordOperation(result *operationResult) {
 	}
 	second := r.getSecond(result.end)
 	second.writes.addCounts(result)
-	second.writes.latency.recordLatency(latency)
+	second.writes.addLatency(result, latency)
 	if result.isSuccessful && result.end > r.lastCommit {
 		r.longestCommitGap = max(r.longestCommitGap, result.end-r.lastCommit)
 		r.lastCommit = result.end

@@ -44,7 +44,7 @@ type StepReport struct {
 	Reads           Statistics `json:"reads"`
 	// Lag holds, for each percentile, the highest countersignature lag of any verifier.
 	Lag *Percentiles `json:"countersignature_lag_ms,omitempty"`
-	// IsWithinLimits is true for an open-loop step whose p99 latency and lag are within the limits.
+	// IsWithinLimits is true for an open-loop step without refusals whose p99 latency and lag are within the limits.
 	IsWithinLimits           bool         `json:"within_limits"`
 	Operations               []Statistics `json:"operations"`
 	WritesByParty            []Statistics `json:"writes_by_party"`
@@ -60,10 +60,12 @@ type Counts struct {
 	Completed       int64 `json:"completed"`
 	UnknownOutcomes int64 `json:"unknown_outcomes"`
 	TimedOut        int64 `json:"timed_out"`
-	Aborts          int64 `json:"aborts"`
+	// Refused counts the operations of an open loop that ended with error 1637.
+	Refused int64 `json:"refused"`
+	Aborts  int64 `json:"aborts"`
 	// EmptyAttempts found nothing to change, and were repeated on another row.
 	EmptyAttempts int64 `json:"empty_attempts"`
-	// RetriedErrors counts lost connections and refusals by stale or overloaded nodes.
+	// RetriedErrors counts lost connections and the refusals that were retried.
 	RetriedErrors int64 `json:"retried_errors"`
 }
 
@@ -73,8 +75,10 @@ type Statistics struct {
 	Counts
 	PerSecond float64 `json:"per_second"`
 	// AbortRate is Aborts / (Aborts + Completed).
-	AbortRate float64     `json:"abort_rate"`
-	Latency   Percentiles `json:"latency_ms"`
+	AbortRate float64 `json:"abort_rate"`
+	// Latency covers all operations but the refused ones, and RefusalLatency those.
+	Latency        Percentiles `json:"latency_ms"`
+	RefusalLatency Percentiles `json:"refusal_latency_ms,omitzero"`
 }
 
 // Percentiles are in milliseconds.
@@ -187,7 +191,8 @@ func (b *Benchmark) buildStepReport(step int, start, end usageSample) StepReport
 	if len(b.options.Rates) > 0 {
 		report.OfferedRate = &b.options.Rates[step]
 		isLagWithinLimit := b.target.manifest == nil || report.Lag != nil && report.Lag.P99 <= lagLimitMilliseconds
-		report.IsWithinLimits = isLagWithinLimit && report.Writes.Completed > 0 && report.Writes.Latency.P99 <= latencyLimitMilliseconds
+		report.IsWithinLimits = isLagWithinLimit && report.Writes.Completed > 0 && report.Writes.Refused+report.Reads.Refused == 0 &&
+			report.Writes.Latency.P99 <= latencyLimitMilliseconds
 	}
 	if commitCount := report.Writes.Completed; commitCount > 0 {
 		report.GeneratorCPUMicroseconds = float64((end.generatorCPU - start.generatorCPU).Microseconds()) / float64(commitCount)

@@ -25,10 +25,10 @@ func (r *Report) WriteText(output io.Writer, includeSeries bool) error {
 		step.writeText(table)
 	}
 	if includeSeries {
-		fmt.Fprint(table, "\nSecond\tCommits\tAborts\tErrors\tp50 ms\tp99 ms\tMax ms\tMax lag ms\n")
+		fmt.Fprint(table, "\nSecond\tCommits\tAborts\tRefused\tErrors\tp50 ms\tp99 ms\tMax ms\tMax lag ms\n")
 		for _, second := range r.Series {
-			fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.0f\n", second.Second, second.Completed, second.Aborts,
-				second.RetriedErrors, second.Latency.P50, second.Latency.P99, second.Latency.Maximum, second.MaximumLagMilliseconds)
+			fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.0f\n", second.Second, second.Completed, second.Aborts,
+				second.Refused, second.RetriedErrors, second.Latency.P50, second.Latency.P99, second.Latency.Maximum, second.MaximumLagMilliseconds)
 		}
 	}
 	fmt.Fprintf(table, "\nLongest time without a commit: %.0f ms\n\n", r.LongestCommitGapMilliseconds)
@@ -48,6 +48,12 @@ func (s *StepReport) writeText(table io.Writer) {
 		load = fmt.Sprintf("Open loop at %d tx/s", *s.OfferedRate)
 	}
 	fmt.Fprintf(table, "\n%s for %g s: %.0f tx/s committed, p99 %.1f ms\n", load, s.DurationSeconds, s.Writes.PerSecond, s.Writes.Latency.P99)
+	for _, statistics := range []Statistics{s.Writes, s.Reads} {
+		if statistics.Refused > 0 {
+			fmt.Fprintf(table, "  Refused %s: %.0f per second, after p50 %.1f ms, p99 %.1f ms\n", statistics.Name,
+				float64(statistics.Refused)/s.DurationSeconds, statistics.RefusalLatency.P50, statistics.RefusalLatency.P99)
+		}
+	}
 	fmt.Fprint(table, "  Operation\tPer second\tp50 ms\tp99 ms\tp99.9 ms\tAborts\tErrors\tTimed out\tUnknown\n")
 	for _, statistics := range append([]Statistics{s.Writes, s.Reads}, s.Operations...) {
 		if statistics.Counts != (Counts{}) {

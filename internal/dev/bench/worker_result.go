@@ -66,7 +66,9 @@ type exportedBucket struct {
 // listMeasurements returns every counter and histogram of a finished run, in an order that depends only on
 // the plan and the target.
 func (r *recorder) listMeasurements() (counts []*Counts, histograms []*latencyHistogram) {
-	addAccumulator := func(a *accumulator) { counts, histograms = append(counts, &a.counts), append(histograms, &a.latency) }
+	addAccumulator := func(a *accumulator) {
+		counts, histograms = append(counts, &a.counts), append(histograms, &a.latency, &a.refusalLatency)
+	}
 	for stepIndex := range r.steps {
 		step := &r.steps[stepIndex]
 		addAccumulator(&step.writes)
@@ -157,7 +159,7 @@ func (r *recorder) addWorkerResult(result *workerResult) error {
 	for index, other := range result.Counts {
 		sum := counts[index]
 		*sum = Counts{
-			sum.Completed + other.Completed, sum.UnknownOutcomes + other.UnknownOutcomes, sum.TimedOut + other.TimedOut,
+			sum.Completed + other.Completed, sum.UnknownOutcomes + other.UnknownOutcomes, sum.TimedOut + other.TimedOut, sum.Refused + other.Refused,
 			sum.Aborts + other.Aborts, sum.EmptyAttempts + other.EmptyAttempts, sum.RetriedErrors + other.RetriedErrors,
 		}
 	}

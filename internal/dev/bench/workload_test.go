@@ -96,3 +96,13 @@ func TestInvalidOptionsAreNamed(t *testing.T) {
 	require.ErrorContains(t, err, `workload="unknown"`)
 	require.ErrorContains(t, err, "rate=-1")
 }
+
+func TestRefusalsAreReportedApartFromCommits(t *testing.T) {
+	r := newRecorder(&schedule{stepDuration: time.Second, stepCount: 1}, 10*time.Second, 1, 0)
+	r.recordOperation(&operationResult{end: 20 * time.Millisecond, isSuccessful: true})
+	r.recordOperation(&operationResult{end: 50 * time.Millisecond, isRefused: true})
+	actual := r.steps[0].writes.getStatistics("writes", time.Second)
+	require.Equal(t, Counts{Completed: 1, Refused: 1}, actual.Counts)
+	require.InEpsilon(t, 20, actual.Latency.Maximum, 0.01)
+	require.InEpsilon(t, 50, actual.RefusalLatency.Maximum, 0.01)
+}

@@ -66,6 +66,8 @@ var errNothingToDo = errors.New("transaction changed no row")
 type write struct {
 	kind  operationKind
 	rowID int64
+	// sourcePool is nil unless rowID was taken from it.
+	sourcePool *recentPool
 	// advancesStage adds the transaction's result to the pool of the next stage.
 	advancesStage   bool
 	tpccTransaction tpcc.Transaction
@@ -116,7 +118,8 @@ func (c *client) drawWrite(kind operationKind) write {
 		case kind == makeOffer && !c.drawBool(finalOfferShare):
 			w.rowID, w.advancesStage = c.benchmark.pools[s].peekID(c.generator), false
 		default:
-			w.rowID = c.benchmark.pools[s].takeID(c.generator)
+			w.sourcePool = &c.benchmark.pools[s]
+			w.rowID = w.sourcePool.takeID(c.generator)
 		}
 		if w.rowID == 0 {
 			return c.drawWrite(kind - 1) // The previous kind refills the empty pool.
