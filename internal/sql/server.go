@@ -58,6 +58,7 @@ type Server struct {
 	engine          *engine.Engine
 	inputMemory     memorybudget.Pool
 	connectionCount atomic.Int64
+	dispatcher      atomic.Pointer[dispatch.Dispatcher]
 }
 
 // NewServer validates config.
@@ -88,6 +89,7 @@ func (server *Server) Serve(ctx context.Context) error {
 		}
 		defer dispatcher.Close()
 	}
+	server.dispatcher.Store(dispatcher)
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -107,6 +109,14 @@ func (server *Server) Serve(ctx context.Context) error {
 			time.Sleep(acceptRetryDelay)
 		}
 	}
+}
+
+// GetQueueDelay returns how long the oldest request outside a transaction has waited for a worker.
+func (server *Server) GetQueueDelay() time.Duration {
+	if dispatcher := server.dispatcher.Load(); dispatcher != nil {
+		return dispatcher.GetQueueDelay()
+	}
+	return 0
 }
 
 func (server *Server) superviseSessions(ctx context.Context) {
@@ -136,10 +146,17 @@ func (server *Server) serveConnection(ctx context.Context, dispatcher *dispatch.
 	} else if config.IsOverloaded != nil && config.IsOverloaded() {
 		err = wire.Refuse(socket, sqlerror.NewError(sqlerror.CodeWriteRefused, "This node lacks the CPU time to keep up with the ledger; connect to another node of the party"))
 	} else {
-		err = wire.Serve(ctx, socket, wire.Options{
+		handshake := &handshakeSocket{Conn: socket, ctx: ctx}
+		defer handshake.endHandshake()
+		if dispatcher != nil && config.Engine.Scheduler != nil {
+			handshake.scheduler = config.Engine.Scheduler
+			_ = handshake.waitForTurn() // There is no deadline to extend yet.
+		}
+		err = wire.Serve(ctx, handshake, wire.Options{
 			ConnectionID: id, ServerVersion: engine.ServerVersion, TLS: config.TLS, RequireTLS: config.RequireTLS, MaxPacketSize: engine.MaxPacketSize,
 			Dispatcher: dispatcher, InputMemory: &server.inputMemory,
 			OpenSession: func(conn *wire.Conn, login *wire.Login) (wire.Session, error) {
+				defer handshake.endHandshake()
 				session, err := server.engine.OpenSession(conn, id, login)
 				conn.SessionMemory = cpucache.NewRegion(session)
 				return session, err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
+	"github.com/vinterhall/vinterdb/internal/base/priority"
 	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/base/tcp"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
@@ -73,12 +74,14 @@ func (r *replica) serveSQL(ctx context.Context) error {
 		Name: "vinterdb_planned_statements_total", Help: "Statements that found no cached plan.",
 	})
 	r.runtime.Metrics.MustRegister(plannedStatements)
+	scheduler := new(priority.Scheduler)
 	server, err := sql.NewServer(sql.Config{
 		Listener: listener, TLS: r.runtime.ClientTLS, RequireTLS: !nodeconfig.IsLoopbackHost(host),
 		MaxConnections: config.MaxConnections, Logger: r.runtime.Logger,
 		IsOverloaded: func() bool { return r.siblings.IsStarved() && r.siblings.HasAttachedSibling() && !r.isCaughtUp() },
 		Engine: engine.Config{
 			PlannedStatements: plannedStatements, ActiveCommitCount: &r.activeCommitCount,
+			AdmitTransaction: newAdmission(r.runtime.Metrics).admitTransaction, Scheduler: scheduler,
 			Node: r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
 			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20, MemoryPoolBytes: memorybudget.Detect().ChooseSQLPoolBytes(r.runtime.Config.Storage.CacheMiB),
 		},
@@ -86,5 +89,7 @@ func (r *replica) serveSQL(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.runtime.RegisterGauge("sql_queue_delay_seconds", "Time for which the oldest new transaction has waited for a core.", func() float64 { return server.GetQueueDelay().Seconds() })
+	r.runtime.RegisterGauge("waiting_low_priority_tasks", "Handshakes and long statements that wait for an idle core.", func() float64 { return float64(scheduler.CountWaitingTasks()) })
 	return server.Serve(ctx)
 }

@@ -48,7 +48,7 @@ func (dispatcher *Dispatcher) pollUntilReady(current *worker) bool {
 	if hasUnreportedEvents {
 		dispatcher.requestPoll()
 	}
-	return len(dispatcher.ready) > 0
+	return dispatcher.ready.countSockets() > 0
 }
 
 // updateNotifications lets events wake the Go runtime's poller only while no worker polls.

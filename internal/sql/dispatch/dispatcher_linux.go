@@ -37,7 +37,7 @@ type Dispatcher struct {
 	sockets []*Socket
 	// Whenever ready is not empty, a woken worker or a requested poll will visit it. So a socket never
 	// waits for a handler that blocks.
-	ready []*Socket
+	ready readyQueue
 	// idleWorkers is a stack, so the worker with the warmest memory runs next.
 	idleWorkers []*worker
 	// handlerStart is when a worker last took a socket from ready.
@@ -143,6 +143,7 @@ func (dispatcher *Dispatcher) deliverEvents(events []unix.EpollEvent) {
 			cpucache.PrefetchValue(&socket.state)
 		}
 	}
+	now := time.Now()
 	for _, event := range events {
 		// The event of a closed socket may reach the next one with that descriptor, which costs one read.
 		socket := dispatcher.sockets[event.Fd]
@@ -150,7 +151,7 @@ func (dispatcher *Dispatcher) deliverEvents(events []unix.EpollEvent) {
 			continue
 		}
 		if socket.deliverEvent(event.Events) {
-			dispatcher.ready = append(dispatcher.ready, socket)
+			dispatcher.ready.addSocket(socket, now)
 		}
 	}
 }
@@ -167,7 +168,7 @@ func (dispatcher *Dispatcher) setSocket(descriptor int, socket *Socket) {
 
 func (dispatcher *Dispatcher) queueSocket(socket *Socket) {
 	dispatcher.mutex.Lock()
-	dispatcher.ready = append(dispatcher.ready, socket)
+	dispatcher.ready.addSocket(socket, time.Now())
 	dispatcher.unlockAndStartTimeSlice()
 }
 

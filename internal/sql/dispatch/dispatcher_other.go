@@ -2,6 +2,8 @@
 
 package dispatch
 
+import "time"
+
 // Dispatcher needs epoll. On other systems every connection keeps its own goroutine.
 type Dispatcher struct{}
 
@@ -10,6 +12,9 @@ func NewDispatcher() (*Dispatcher, error) { return &Dispatcher{}, nil }
 
 // Close does nothing.
 func (*Dispatcher) Close() {}
+
+// GetQueueDelay returns 0.
+func (*Dispatcher) GetQueueDelay() time.Duration { return 0 }
 
 type attachment struct{}
 

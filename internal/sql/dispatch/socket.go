@@ -29,7 +29,7 @@ type Handler interface {
 // IsDisconnected and the address methods may run concurrently with other methods.
 type Socket struct {
 	attachment
-	isPolling bool
+	isPolling, hasPriority, isOverdue bool
 	// mutex keeps the descriptor from being replaced or closed during Close and IsDisconnected.
 	mutex sync.Mutex
 	// Conn is the accepted connection. Set it before any method is called.
@@ -39,6 +39,15 @@ type Socket struct {
 // SetPolling selects whether Read returns ErrNoInput instead of waiting. It has no effect on a socket
 // that Serve could not move.
 func (socket *Socket) SetPolling(isPolling bool) { socket.isPolling = isPolling }
+
+// SetPriority selects whether the socket's next input passes that of ordinary sockets. Granting it resets IsOverdue.
+func (socket *Socket) SetPriority(hasPriority bool) {
+	socket.hasPriority, socket.isOverdue = hasPriority, socket.isOverdue && !hasPriority
+}
+
+// IsOverdue reports whether the dispatcher is overloaded, and the input of the running handler has waited for over
+// priority.MaxQueueDelay. The handler should then refuse new work.
+func (socket *Socket) IsOverdue() bool { return socket.isOverdue }
 
 // serveInline is Serve for a connection that stays with the Go runtime.
 func serveInline(handler Handler) {

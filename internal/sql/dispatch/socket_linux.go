@@ -128,7 +128,7 @@ func (socket *Socket) deliverEvent(events uint32) (isReady bool) {
 }
 
 // runHandler calls the handler until no event has arrived during its call.
-func (socket *Socket) runHandler() {
+func (socket *Socket) runHandler(isOverdue bool) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			socket.finished <- fmt.Errorf("%v\n%s", cause, debug.Stack())
@@ -136,6 +136,7 @@ func (socket *Socket) runHandler() {
 	}()
 	for isIdle := false; !isIdle; isIdle = socket.state.CompareAndSwap(stateRunning, stateIdle) {
 		socket.consumeEvent()
+		socket.isOverdue, isOverdue = isOverdue, false
 		if !socket.handler.HandleInput() {
 			socket.finished <- nil
 			return

@@ -29,7 +29,7 @@ type worker struct {
 
 // unlockAndStartTimeSlice wakes a worker if a socket is ready.
 func (dispatcher *Dispatcher) unlockAndStartTimeSlice() {
-	if len(dispatcher.ready) == 0 {
+	if dispatcher.ready.countSockets() == 0 {
 		dispatcher.mutex.Unlock()
 		return
 	}
@@ -42,7 +42,7 @@ func (dispatcher *Dispatcher) unlockAndStartTimeSlice() {
 
 // unlockAndWakeSuccessor ensures that current has a successor that has not run yet, if a socket is ready.
 func (dispatcher *Dispatcher) unlockAndWakeSuccessor(current *worker) {
-	if len(dispatcher.ready) == 0 || current.successor != nil && current.successor.predecessor == current {
+	if dispatcher.ready.countSockets() == 0 || current.successor != nil && current.successor.predecessor == current {
 		dispatcher.mutex.Unlock()
 		return
 	}
@@ -79,7 +79,7 @@ func (dispatcher *Dispatcher) runWorker(current *worker) {
 // runReadySockets needs the mutex, and releases it during each handler.
 func (dispatcher *Dispatcher) runReadySockets(current *worker) {
 	for {
-		if len(dispatcher.ready) == 0 {
+		if dispatcher.ready.countSockets() == 0 {
 			isReady := dispatcher.pollUntilReady(current)
 			if !isReady {
 				return
@@ -91,10 +91,9 @@ func (dispatcher *Dispatcher) runReadySockets(current *worker) {
 			return
 		}
 		dispatcher.handlerStart = now
-		socket := dispatcher.ready[0]
-		dispatcher.ready[0], dispatcher.ready = nil, dispatcher.ready[1:]
+		socket, isOverdue := dispatcher.ready.takeSocket(now)
 		dispatcher.unlockAndWakeSuccessor(current)
-		socket.runHandler()
+		socket.runHandler(isOverdue)
 		dispatcher.mutex.Lock()
 	}
 }

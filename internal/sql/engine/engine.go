@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
+	"github.com/vinterhall/vinterdb/internal/base/priority"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/namedlock"
@@ -87,6 +88,11 @@ type Config struct {
 	DisablesOptimizer bool
 	// PlannedStatements, unless nil, counts the executions that found no cached plan.
 	PlannedStatements interface{ Inc() }
+	// AdmitTransaction, unless nil, may refuse the first statement of a transaction. isOverdue is wire.Conn.IsOverdue,
+	// and isWrite says that the statement writes rows.
+	AdmitTransaction func(isOverdue, isWrite bool) error
+	// Scheduler, unless nil, gives long statements their turns.
+	Scheduler *priority.Scheduler
 	// ActiveCommitCount, unless nil, is raised while a statement commits a series of transactions, so that a planned stop waits for its reply.
 	ActiveCommitCount *atomic.Int64
 }
@@ -115,6 +121,8 @@ type Engine struct {
 	exportHeight      proof.Height
 	disablesOptimizer bool
 	plannedStatements interface{ Inc() }
+	admitTransaction  func(isOverdue, isWrite bool) error
+	scheduler         *priority.Scheduler
 	activeCommitCount *atomic.Int64
 
 	mutex    sync.RWMutex // protects sessions
@@ -131,6 +139,7 @@ func New(config Config, logger *slog.Logger) (*Engine, error) {
 		node: config.Node, exportHeight: config.ExportHeight, logger: logger, accounts: accounts,
 		disablesOptimizer: config.DisablesOptimizer, plannedStatements: config.PlannedStatements, sessions: map[uint32]*Session{}, startTime: time.Now(),
 	}
+	engine.admitTransaction, engine.scheduler = config.AdmitTransaction, config.Scheduler
 	engine.locks = engine.newLockStore(config.PartySecret)
 	engine.requestCipher = requestrecord.NewCipher(config.Node.Party(), config.PartySecret)
 	engine.activeCommitCount = cmp.Or(config.ActiveCommitCount, new(atomic.Int64))

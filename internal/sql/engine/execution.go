@@ -95,7 +95,7 @@ func (execution *execution) release() {
 func (execution *execution) beginAttempt(ctx context.Context, transaction *txn.Transaction, isWrite bool) {
 	session, statement, environment := execution.session, &execution.scalar, &execution.environment
 	statement.Cancel, statement.Now, statement.Zone, statement.IsStrict = ctx, session.process.startTime, session.timeZone, isWrite
-	statement.Party, statement.GroupConcatMaxLength = session.partyName, session.groupConcatMaxLength
+	statement.Party, statement.GroupConcatMaxLength, statement.Scheduler = session.partyName, session.groupConcatMaxLength, session.engine.scheduler
 	environment.Parameters, environment.Transaction, environment.MaxRecursionDepth = execution.template.Parameters, transaction, session.maxRecursionDepth
 	execution.usedBytes, execution.assignedID, execution.hasAssignedID = execution.planBytes, 0, false
 	execution.checksum, execution.hasSideEffects, environment.ClaimedKeys = 0, false, nil

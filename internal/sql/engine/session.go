@@ -68,6 +68,8 @@ type sessionState struct {
 	hasAppliedHints bool
 	// holdsWriteLocks lasts from LOCK TABLES ... WRITE to UNLOCK TABLES or BEGIN.
 	holdsWriteLocks bool
+	// isAdmitted lasts from admitStatement to the end of the transaction.
+	isAdmitted bool
 }
 
 // statementResults are the values of LAST_INSERT_ID(), FOUND_ROWS() and ROW_COUNT().
@@ -127,6 +129,7 @@ func (session *Session) Reset() error {
 	session.releaseNamedLocks()
 	session.variableMemory.Release()
 	session.sessionState = sessionState{}
+	session.updateAdmission()
 	return session.resetSettings()
 }
 
@@ -150,6 +153,7 @@ func (session *Session) startStatement(text string) {
 // finishStatement ends a statement whose result is err, and returns the error for the client.
 func (session *Session) finishStatement(err error) error {
 	session.updateIdempotencyKey(session.process.text, err)
+	session.updateAdmission()
 	session.process.finishStatement()
 	session.variableMemory.ShrinkTo(int64(session.userVariableSize + session.namedStatementSize))
 	if err == nil {

@@ -11,12 +11,8 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-const (
-	// cancellationInterval is the number of rows between checks of the statement's context.
-	cancellationInterval = 16
-	// pauseInterval is the number of rows between a worker's checks for a busy node.
-	pauseInterval = 1024
-)
+// cancellationInterval is the number of rows between checks of the statement's context.
+const cancellationInterval = 16
 
 // sharedState is the part of a run that all of its goroutines use.
 type sharedState struct {
@@ -150,15 +146,9 @@ func (executor *executor) build(node plan.Node, emit func() error) func() error 
 func (executor *executor) countRow() error {
 	executor.rowCount++
 	if executor.rowCount%cancellationInterval == 0 {
-		executor.checkInterruption()
+		executor.ctx.CheckCanceled()
 	}
 	return executor.ctx.Err()
-}
-
-func (executor *executor) checkInterruption() {
-	if !executor.ctx.CheckCanceled() && executor.worker != nil && executor.rowCount%pauseInterval == 0 && !executor.worker.partition.isAwaited.Load() {
-		pauseIfBusy()
-	}
 }
 
 // areTrue is false after an error, which is in executor.ctx.

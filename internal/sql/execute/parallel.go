@@ -127,7 +127,6 @@ func (pipeline *parallelPipeline) mergePartitions(scan *scanOperator, reader *tx
 		for ; queuedCount < min(index+openPartitionsPerWorker*workerCount, len(partitions)); queuedCount++ {
 			queue <- &partitions[queuedCount]
 		}
-		partitions[index].isAwaited.Store(true)
 		for result := range partitions[index].results {
 			if err := result.merge(&scan.ctx); err != nil {
 				return err

@@ -2,7 +2,6 @@ package execute
 
 import (
 	"slices"
-	"sync/atomic"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -27,8 +26,6 @@ type partition struct {
 	bounds state.Range
 	// results is closed after the partition's last batch.
 	results chan workerResult
-	// isAwaited keeps the partition's worker from pausing, so a busy node still scans at the serial speed.
-	isAwaited atomic.Bool
 }
 
 // scanRange reads bounds, in parallel once that is worthwhile.

@@ -2,19 +2,13 @@ package execute
 
 import (
 	"runtime"
-	"runtime/metrics"
 	"sync"
-	"time"
 )
 
-const (
-	maxWorkersPerScan = 16
-	// busyPause is several times as long as the pauseInterval rows between two pauses.
-	busyPause = 2 * time.Millisecond
-)
+const maxWorkersPerScan = 16
 
-// workerLimiter keeps the workers of all parallel scans below the number of processors. Go polls
-// the network only on an idle processor, so short statements need one that no scan occupies.
+// workerLimiter keeps the workers of all parallel scans below the number of processors, which is as many
+// as priority.Scheduler runs at a time.
 type workerLimiter struct {
 	mutex       sync.Mutex
 	activeCount int
@@ -39,15 +33,4 @@ func (limiter *workerLimiter) releaseWorkers(count int) {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
 	limiter.activeCount -= count
-}
-
-// pauseIfBusy gives up the processor if no other one is idle, because goroutines have no priorities.
-func pauseIfBusy() {
-	samples := []metrics.Sample{
-		{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}, {Name: "/sched/gomaxprocs:threads"},
-	}
-	metrics.Read(samples)
-	if samples[0].Value.Uint64()+samples[1].Value.Uint64() >= samples[2].Value.Uint64() {
-		time.Sleep(busyPause)
-	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/priority"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -24,8 +25,10 @@ const (
 type Statement struct {
 	// Cancel ends long evaluations with its cause.
 	Cancel context.Context
-	Now    time.Time
-	Zone   *time.Location
+	// Scheduler gives long evaluations their turns. It needs Cancel.
+	Scheduler *priority.Scheduler
+	Now       time.Time
+	Zone      *time.Location
 	// IsStrict turns warnings into errors, as in a statement that writes.
 	IsStrict             bool
 	Party                string
@@ -55,6 +58,7 @@ type Context struct {
 	shared    []table.Value
 	cache     nodeCache
 	stepCount uint
+	task      priority.Task
 	keyBuffer []byte
 	retained  retainedValues
 }
@@ -64,7 +68,7 @@ func (ctx *Context) Reset(statement *Statement, parameters []Parameter) {
 	ctx.Statement, ctx.Parameters, ctx.err = statement, parameters, nil
 	ctx.popOperands(0)
 	ctx.cache.clear()
-	ctx.retained = retainedValues{}
+	ctx.retained, ctx.task = retainedValues{}, priority.Task{}
 }
 
 // Err returns the first error since Reset.
@@ -89,8 +93,12 @@ func (ctx *Context) Warn(code sqlerror.Code, format string, arguments ...any) ta
 	return null
 }
 
-// CheckCanceled records a cancellation as the error, and reports whether there is any error.
+// CheckCanceled records a cancellation as the error, and reports whether there is any error. In a long evaluation
+// it first yields the processor to work of higher priority.
 func (ctx *Context) CheckCanceled() bool {
+	if ctx.err == nil && ctx.Scheduler != nil {
+		ctx.task.YieldIfDue(ctx.Cancel, ctx.Scheduler)
+	}
 	if ctx.err == nil && ctx.Cancel != nil && ctx.Cancel.Err() != nil {
 		ctx.err = context.Cause(ctx.Cancel)
 	}

@@ -82,6 +82,12 @@ func (conn *Conn) HasBufferedInput() bool {
 	return conn.requestBuffers != nil && conn.reader.Buffered() > 0
 }
 
+// IsOverdue reports whether the running command has waited so long on an overloaded node that it must start no transaction.
+func (conn *Conn) IsOverdue() bool { return conn.socket.IsOverdue() }
+
+// SetPriority selects whether the next command precedes those of ordinary connections. Granting it resets IsOverdue.
+func (conn *Conn) SetPriority(hasPriority bool) { conn.socket.SetPriority(hasPriority) }
+
 // RemoteAddr returns the client's network address.
 func (conn *Conn) RemoteAddr() net.Addr { return conn.socket.RemoteAddr() }
 
