@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -40,7 +41,9 @@ func (ledger *coldLedger) getCode(id int64) int64 { return id * 7919 % int64(2*l
 
 func newColdLedger(t testing.TB, parentCount int, label string) *coldLedger {
 	disk := vfs.NewCrashableMem()
-	ledger := &coldLedger{Ledger: replaytest.New(t, replaytest.Options{State: state.Options{FS: disk}}), lastID: int64(parentCount), disk: disk}
+	// A start reads the rows of the conflict window's newest generation.
+	options := replaytest.Options{State: state.Options{FS: disk}, EditLimits: func(limits *proof.Limits) { limits.ConflictWindowWrites = 1024 }}
+	ledger := &coldLedger{Ledger: replaytest.New(t, options), lastID: int64(parentCount), disk: disk}
 	for _, id := range rand.New(rand.NewPCG(1, 2)).Perm(parentCount / 2) {
 		ledger.ids = append(ledger.ids, int64(2*id))
 	}
@@ -50,9 +53,9 @@ func newColdLedger(t testing.TB, parentCount int, label string) *coldLedger {
 	addForeignKey(child, "by_id", quantityColumn, ledger.parent.ID, 1)
 	addForeignKey(childByCode, "by_code", quantityColumn, ledger.parent.ID, quantityColumn)
 	ledger.child, ledger.childByCode, ledger.copies = ledger.CreateTable(1, child), ledger.CreateTable(1, childByCode), ledger.CreateTable(1, newItemSchema("copies"))
-	for first := 0; first < parentCount; first += 5000 {
+	for first := 0; first < parentCount; first += 2000 {
 		var parents, children []txbody.Write
-		for id := int64(first); id < int64(min(first+5000, parentCount)); id++ {
+		for id := int64(first); id < int64(min(first+2000, parentCount)); id++ {
 			parents, children = append(parents, insertItem(ledger.parent, id, ledger.getCode(id), label)), append(children, insertItem(ledger.child, id, id&^1, ""))
 		}
 		ledger.CommitWrites(1, ledger.parent, parents...)
@@ -167,7 +170,7 @@ func (ledger *coldLedger) replayCold(t testing.TB, cacheBytes int64) (run coldRe
 	return run
 }
 
-// BenchmarkColdStatements replays 4,000 writes on a million parent rows, with caches of 8 MiB and a disk of 1 ms.
+// BenchmarkColdStatements replays 4,000 writes on a million parent rows, with empty caches and a disk of 1 ms.
 func BenchmarkColdStatements(b *testing.B) {
 	const writeCount = 4000
 	ledger := newColdLedger(b, 1_000_000, "")
@@ -176,9 +179,11 @@ func BenchmarkColdStatements(b *testing.B) {
 			b.Run(statement.name+"/"+name, func(b *testing.B) {
 				ledger.commitStatements(statement, writeCount, writesPerTransaction, 8)
 				for b.Loop() {
-					run := ledger.replayCold(b, 8<<20)
-					b.ReportMetric(writeCount/run.duration.Seconds(), "writes/s")
-					b.ReportMetric(float64(run.readCount)/writeCount, "reads/write")
+					for _, cacheMiB := range []int64{8, 256} {
+						run := ledger.replayCold(b, cacheMiB<<20)
+						b.ReportMetric(writeCount/run.duration.Seconds(), fmt.Sprintf("writes/s@%dMiB", cacheMiB))
+						b.ReportMetric(float64(run.readCount)/writeCount, fmt.Sprintf("reads/write@%dMiB", cacheMiB))
+					}
 				}
 				ledger.saveState(b)
 			})

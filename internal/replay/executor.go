@@ -2,6 +2,7 @@ package replay
 
 import (
 	"sync"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -14,6 +15,8 @@ import (
 // executor is the serial stage of replay. It stages the changes of one transaction, job step or
 // bookkeeping update, validates them, and only then hands them to the state writer, which cannot roll back.
 type executor struct {
+	store         *state.Store
+	speculator    *speculator
 	window        *window
 	evictedWrites evictedWrites
 	usage         usageMeter
@@ -39,6 +42,10 @@ type executor struct {
 	committedCatalog *catalog.Catalog
 	assumedCatalog   *catalog.Catalog // As in Prepared.
 	hasTableChanges  bool
+	serialReader     serialReader
+	progress         progress
+	// stallTime is the time that the batch has waited for the disk.
+	stallTime time.Duration
 
 	// The current changes.
 	position proof.Position
@@ -64,10 +71,17 @@ type executor struct {
 }
 
 func (executor *executor) beginBatch(writer *state.Writer, prepared *Prepared) {
-	executor.reader, executor.writer, executor.rules = writer, writer, prepared.Batch.Header.Rules()
+	executor.writer, executor.serialReader = writer, serialReader{writer, executor}
+	executor.hasTableChanges, executor.stallTime, executor.progress = false, 0, progress{prepared: prepared, gaps: &executor.gaps}
+	executor.beginReading(&executor.serialReader, writer.Catalog(), prepared)
+}
+
+// beginReading is the part of beginBatch that a speculative executor needs.
+func (executor *executor) beginReading(reader rowReader, committed *catalog.Catalog, prepared *Prepared) {
+	executor.reader, executor.rules = reader, prepared.Batch.Header.Rules()
 	executor.evaluator.Rules = executor.rules
 	executor.header, executor.membership, executor.assumedCatalog = &prepared.Batch.Header, prepared.membership, prepared.assumedCatalog
-	executor.committedCatalog, executor.catalog, executor.hasTableChanges = writer.Catalog(), writer.Catalog(), false
+	executor.committedCatalog, executor.catalog = committed, committed
 }
 
 // finishBatch stores the layout of the conflict window if a restart could not derive it from the stored one.
@@ -85,6 +99,7 @@ func (executor *executor) finishBatch() error {
 
 // beginChanges discards whatever is staged and starts unmetered changes at position.
 func (executor *executor) beginChanges(position proof.Position) {
+	executor.progress.step, executor.progress.body, executor.progress.index = nil, nil, 0
 	executor.discardChanges()
 	executor.position, executor.meter, executor.evaluator.Work = position, newUnlimitedMeter(), 0
 }

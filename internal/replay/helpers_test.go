@@ -152,7 +152,7 @@ func requireReproducible(t testing.TB, ledger *replaytest.Ledger, seed uint64) {
 	}
 }
 
-// replayBatches applies the batches one by one if workerCount is 1, and otherwise in the pipeline.
+// replayBatches applies the batches one by one and after speculation if workerCount is 1, and otherwise in the pipeline.
 func replayBatches(t testing.TB, ledger *replaytest.Ledger, store *state.Store, workerCount, end int) {
 	t.Helper()
 	replayer, err := replay.New(store, ledger.Genesis, replay.Options{WorkerCount: workerCount, MinOverlapBytes: 1, MinGapScanTime: time.Nanosecond})
@@ -172,7 +172,9 @@ func replayBatches(t testing.TB, ledger *replaytest.Ledger, store *state.Store, 
 	for store.Height() < proof.Height(end) {
 		batch, membership, err := readBatch(t.Context(), store.Height()+1)
 		require.NoError(t, err)
-		result, err := replayer.Apply(replayer.Prepare(batch, membership))
+		prepared := replayer.Prepare(batch, membership)
+		replayer.SpeculateAllWrites(prepared)
+		result, err := replayer.Apply(prepared)
 		require.NoError(t, err)
 		results = append(results, result)
 	}

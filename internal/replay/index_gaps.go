@@ -25,6 +25,7 @@ type indexGaps struct {
 	tree *btree.BTreeG[indexGap]
 	// addedBytes bounds the size of tree.
 	addedBytes int
+	isReadOnly bool
 }
 
 // indexGap is the range [lower, upper) of an index.
@@ -44,6 +45,14 @@ func isGapLess(left, right indexGap) bool {
 	return bytes.Compare(left.upper, right.upper) < 0
 }
 
+// copyReadOnly takes constant time. Several goroutines may read the copy while gaps changes.
+func (gaps *indexGaps) copyReadOnly() indexGaps {
+	if gaps.tree == nil {
+		return indexGaps{isReadOnly: true}
+	}
+	return indexGaps{tree: gaps.tree.Copy(), isReadOnly: true}
+}
+
 // findGap returns the first gap of an index that ends after key.
 func (gaps *indexGaps) findGap(id table.ID, index table.IndexID, key []byte) (found indexGap, isFound bool) {
 	if gaps.tree != nil {
@@ -58,7 +67,7 @@ func (gaps *indexGaps) findGap(id table.ID, index table.IndexID, key []byte) (fo
 
 // addGap copies the bounds of added, and merges it with the gaps that it overlaps.
 func (gaps *indexGaps) addGap(added indexGap) {
-	if bytes.Compare(added.lower, added.upper) >= 0 {
+	if gaps.isReadOnly || bytes.Compare(added.lower, added.upper) >= 0 {
 		return
 	}
 	if gaps.tree == nil || gaps.addedBytes > maxGapBytes {

@@ -201,6 +201,7 @@ func (executor *executor) checkNotNull(change *rowChange, ordinals []int) error 
 // checkTargetKeys checks the new unique and foreign keys for migrated changes.
 func (executor *executor) checkTargetKeys(plan *jobPlan, changes []rowChange) error {
 	for i := range changes {
+		executor.progress.index = i
 		for _, index := range plan.newIndexes {
 			if err := executor.checkUnique(&changes[i], index); err != nil {
 				return err

@@ -82,8 +82,11 @@ func (executor *executor) stageStep(job *catalog.Job) error {
 	if err != nil {
 		return err
 	}
+	plan.Job = new(*job) // Speculation may still read the plan when job is updated.
+	executor.progress.step = &jobStep{plan, rows}
 	changes := make([]rowChange, 0, len(rows))
-	for _, row := range rows {
+	for index, row := range rows {
+		executor.progress.index = index
 		if executor.meter.used >= maxStepWork {
 			nextKey = row.Key
 			break

@@ -169,7 +169,7 @@ func (executor *executor) checkKeys(ordinal int, prechecks map[*table.Index]*uni
 		if !index.Unique {
 			continue
 		}
-		if err := executor.checkUniqueOnce(ordinal, index, prechecks[index]); err != nil {
+		if err := executor.checkUniqueOnce(ordinal, index, prechecks[index]); executor.endsChecks(err) {
 			return err
 		}
 	}
@@ -178,7 +178,7 @@ func (executor *executor) checkKeys(ordinal int, prechecks map[*table.Index]*uni
 		if key.IsUnvalidated && schema.Owner == executor.party.ID {
 			continue // The origin checks the row, unless the owner is loading a dump.
 		}
-		if err := executor.checkParent(change, key); err != nil {
+		if err := executor.checkParent(change, key); executor.endsChecks(err) {
 			return err
 		}
 	}
@@ -186,7 +186,7 @@ func (executor *executor) checkKeys(ordinal int, prechecks map[*table.Index]*uni
 		return nil
 	}
 	for _, reference := range executor.catalog.ListReferences(schema.ID) {
-		if err := executor.checkChildren(change, reference); err != nil {
+		if err := executor.checkChildren(change, reference); executor.endsChecks(err) {
 			return err
 		}
 	}

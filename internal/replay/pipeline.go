@@ -12,8 +12,9 @@ const (
 	// pipelineWorkerCount allows one worker for each serial stage and three for preparing.
 	pipelineWorkerCount = 6
 	// maxPipelineLength and maxPipelineBytes bound the batches that have been read but not committed.
-	maxPipelineLength = 32
-	maxPipelineBytes  = 16 << 20
+	// Prefetched rows become outdated, so only batches that wait for the disk extend usualPipelineLength.
+	maxPipelineLength, usualPipelineLength = 128, 32
+	maxPipelineBytes                       = 16 << 20
 	// maxUncommittedCount bounds the executed batches among them. A lookup may search each of those.
 	maxUncommittedCount = 4
 	// catchUpLength is the number of waiting batches from which throughput matters more than latency.
@@ -91,8 +92,9 @@ func (stages *pipeline) canExecuteLargeBatch() bool {
 }
 
 func (stages *pipeline) canRead() bool {
+	length := stages.reading.height - stages.committing.height
 	return !stages.reading.isRunning && stages.err == nil && !stages.isSourceDone &&
-		stages.reading.height-stages.committing.height < maxPipelineLength && stages.byteCount < maxPipelineBytes
+		length < min(maxPipelineLength, usualPipelineLength+proof.Height(stages.replayer.loadingCount.Load())) && stages.byteCount < maxPipelineBytes
 }
 
 func (stages *pipeline) isFinished() bool {

@@ -53,13 +53,14 @@ func (executor *executor) precheckUniqueKeys() map[*table.Index]*uniquePrecheck 
 
 func (precheck *uniquePrecheck) checkIndex(parent *executor, prefix indexPrefix, maxWork uint64) {
 	worker := &executor{
-		rules: parent.rules, writer: parent.writer, committedCatalog: parent.committedCatalog, changes: parent.changes,
+		store: parent.store, speculator: parent.speculator, progress: parent.progress, rules: parent.rules, writer: parent.writer, committedCatalog: parent.committedCatalog, changes: parent.changes,
 		meter: workMeter{limit: maxWork}, cannotScan: true,
 	}
 	changes, isStagedBuilt := parent.changes.rows, false
 	precheck.work = make([]uint64, len(changes))
 	for i := 0; i < len(changes) && !worker.meter.isExhausted(); i++ {
 		initialWork := worker.meter.used
+		worker.progress.index = i
 		if changes[i].schema != prefix.schema {
 			continue
 		}

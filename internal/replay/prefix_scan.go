@@ -14,23 +14,26 @@ func (executor *executor) visitPrefixRows(prefix indexPrefix, value []byte, visi
 		return err
 	}
 	executor.boundBuffer = table.AppendPrefixEnd(append(executor.boundBuffer[:0], value...))
-	cursor := prefixCursor{reader: executor.reader, writer: executor.writer, schema: prefix.schema, unread: state.Range{Index: prefix.index.ID, Lower: value, Upper: executor.boundBuffer}}
+	cursor := prefixCursor{executor: executor, schema: prefix.schema, unread: state.Range{Index: prefix.index.ID, Lower: value, Upper: executor.boundBuffer}}
 	cursor.includesTombstones = prefix.index.ID == table.PrimaryIndex && !executor.rules.SkipsDeletedChildren()
 	if !cursor.includesTombstones && executor.canCacheGaps(prefix) {
 		cursor.gaps = &executor.gaps
 	}
 	if executor.cannotScan {
+		defer executor.reportStall(executor.store.StartStallTimer())
 		if cursor.isUniqueKey(prefix) && executor.writer.IsUniqueKeyAbsent(prefix.schema, prefix.index, value) {
 			return nil
 		}
 		return errNeedsScan
 	}
-	if isAbsent, err := cursor.excludesUniqueKey(prefix); isAbsent || err != nil {
-		return err
-	}
-	// The scan would wait as well, and that time must not count as a gap's.
-	if err := executor.writer.WaitForPrevious(); err != nil {
-		return err
+	if !executor.isSpeculative() {
+		if isAbsent, err := cursor.excludesUniqueKey(prefix); isAbsent || err != nil {
+			return err
+		}
+		// The scan would wait as well, and that time must not count as a gap's.
+		if err := executor.writer.WaitForPrevious(); err != nil {
+			return err
+		}
 	}
 	defer cursor.closeIterator()
 	for {
@@ -59,10 +62,9 @@ func (executor *executor) canCacheGaps(prefix indexPrefix) bool {
 
 // prefixCursor scans an index range and skips its known gaps. gaps is nil if the index has none.
 type prefixCursor struct {
-	reader rowReader
-	writer *state.Writer
-	schema *table.Schema
-	gaps   *indexGaps
+	executor *executor
+	schema   *table.Schema
+	gaps     *indexGaps
 	// includesTombstones makes a scan of the primary index return deleted keys, which then count as work.
 	includesTombstones bool
 	// iterator, unless nil, covers the entries before unread. lastKey is its current entry.
@@ -81,16 +83,17 @@ func (cursor *prefixCursor) excludesUniqueKey(prefix indexPrefix) (bool, error) 
 		return false, nil
 	}
 	sought := indexGap{cursor.schema.ID, prefix.index.ID, cursor.unread.Lower, cursor.unread.Upper}
-	if location := cursor.writer.LocateUniqueKey(cursor.schema, prefix.index, sought.lower); location != state.PossiblyOnDisk {
+	if location := cursor.executor.writer.LocateUniqueKey(cursor.schema, prefix.index, sought.lower); location != state.PossiblyOnDisk {
 		return location == state.Absent, nil
 	}
 	if gap, isFound := cursor.gaps.findGap(sought.table, sought.index, sought.lower); isFound && bytes.Compare(gap.lower, sought.upper) < 0 {
 		return false, nil // Only a scan skips the removed entries.
 	}
 	for range 2 { // A seek that was slow because of the disk or the scheduler is fast the second time.
-		startTime := time.Now()
-		isFound, err := cursor.writer.SeekUniqueKey(sought.table, prefix.index, sought.lower)
-		if isFound || err != nil || time.Since(startTime) < cursor.gaps.minScanTime {
+		timer := cursor.executor.store.StartStallTimer()
+		isFound, err := cursor.executor.writer.SeekUniqueKey(sought.table, prefix.index, sought.lower)
+		cursor.executor.reportStall(timer)
+		if isFound || err != nil || time.Since(timer.StartTime) < cursor.gaps.minScanTime {
 			return !isFound, err
 		}
 	}
@@ -99,7 +102,8 @@ func (cursor *prefixCursor) excludesUniqueKey(prefix indexPrefix) (bool, error) 
 }
 
 func (cursor *prefixCursor) readRow() (row state.Row, isFound bool, err error) {
-	startTime, skippedCount := time.Now(), 0
+	timer, skippedCount := cursor.executor.store.StartStallTimer(), 0
+	defer cursor.executor.reportStall(timer)
 	passed := indexGap{cursor.schema.ID, cursor.unread.Index, cursor.unread.Lower, cursor.unread.Upper}
 	if cursor.lastKey != nil {
 		passed.lower = computeSuccessor(cursor.lastKey)
@@ -116,7 +120,7 @@ func (cursor *prefixCursor) readRow() (row state.Row, isFound bool, err error) {
 			cursor.closeIterator()
 		}
 	}
-	if err == nil && cursor.gaps != nil && (skippedCount > 1 || time.Since(startTime) >= cursor.gaps.minScanTime) {
+	if err == nil && cursor.gaps != nil && (skippedCount > 1 || time.Since(timer.StartTime) >= cursor.gaps.minScanTime) {
 		cursor.gaps.addGap(passed)
 	}
 	return row, isFound, err
@@ -133,9 +137,9 @@ func (cursor *prefixCursor) openIterator() (skippedCount int) {
 	}
 	switch {
 	case cursor.includesTombstones:
-		cursor.iterator = cursor.reader.ScanVersions(id, bounds)
+		cursor.iterator = cursor.executor.reader.ScanVersions(id, bounds)
 	case bytes.Compare(bounds.Lower, bounds.Upper) < 0:
-		cursor.iterator = cursor.reader.Scan(id, cursor.schema, bounds)
+		cursor.iterator = cursor.executor.reader.Scan(id, cursor.schema, bounds)
 	}
 	return skippedCount
 }

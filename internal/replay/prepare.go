@@ -21,6 +21,11 @@ type Prepared struct {
 	// assumedCatalog is the one under which the inserts were resolved.
 	assumedCatalog *catalog.Catalog
 	prefetcher     *state.Prefetcher
+	// rowsLoaded, unless nil, is closed once prefetcher has read its uncached rows. uncachedCounts has their number by party.
+	rowsLoaded     chan struct{}
+	uncachedCounts map[proof.PartyID]int
+	// runningTaskCount is guarded by the speculator's mutex.
+	runningTaskCount int
 	// decoders own the lists in the bodies.
 	decoders []*bodyDecoder
 	duration time.Duration
@@ -42,6 +47,8 @@ type preparedSubmission struct {
 	status SubmissionStatus
 	party  proof.Party
 	bodies []preparedBody
+	// requestCount is the number of keys that the batch has requested up to the end of this submission.
+	requestCount int
 }
 
 type preparedBody struct {
@@ -49,13 +56,15 @@ type preparedBody struct {
 	// rejection is set if the body is malformed or exceeds a limit. Body is then empty.
 	rejection      error
 	idempotencyKey catalog.IdempotencyKey
+	// firstTask is the index of the first write in the batch's taskList, if there is one.
+	firstTask int
 }
 
 // minSubmissionsPerWorker keeps small batches on the calling goroutine. Waking a thread costs about as much as
 // two signature checks.
 const minSubmissionsPerWorker = 2 * signature.GroupLength
 
-// Prepare verifies the signatures of a batch, decodes its bodies and prefetches its rows. membership is the one in force at
+// Prepare verifies the signatures of a batch, decodes its bodies and starts to prefetch its rows. membership is the one in force at
 // the batch's height. No result depends on the state that Prepare reads: it may run
 // for several batches at once, and during Apply.
 func (replayer *Replayer) Prepare(batch *proof.Batch, membership *proof.Membership) *Prepared {
@@ -92,13 +101,16 @@ func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Mem
 	}
 	prepareSubmissions(prepared.decoders[0])
 	pendingSubmissions.Wait()
-	prepared.prefetchRows(replayer.store)
+	replayer.prefetchRows(prepared)
 	prepared.duration = time.Since(startTime)
 	return prepared
 }
 
-// releaseBodies recycles the memory of a batch that has been executed.
+// releaseBodies recycles the memory of a batch that has been executed, unless speculation still reads it.
 func (replayer *Replayer) releaseBodies(prepared *Prepared) {
+	if !replayer.speculator.finishBatch(prepared) {
+		return
+	}
 	for _, decoder := range prepared.decoders {
 		decoder.Reset()
 		decoder.submissions.Reset()

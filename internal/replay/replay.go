@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
@@ -40,6 +41,11 @@ type Replayer struct {
 	executor         executor
 	decoderPool      sync.Pool
 	early            earlyPreparations
+	speculator       *speculator
+	// oldestSnapshot is that of the conflict window after the last batch.
+	oldestSnapshot atomic.Uint64
+	// loadingCount is the number of batches whose rows are being read in the background.
+	loadingCount atomic.Int32
 }
 
 // Result describes an applied batch.
@@ -48,6 +54,10 @@ type Result struct {
 	// Submissions has the status of each submission of the batch.
 	Submissions []SubmissionStatus
 	Durations   StageDurations
+	// DiskWait is the part of Durations.Execute in which replay waited for the disk. PrefetchWaits divides the part of
+	// that which preceded the transactions.
+	DiskWait      time.Duration
+	PrefetchWaits []PartyWait
 	// WasPreparedEarly says that the result of PrepareEarly was used.
 	WasPreparedEarly bool
 }
@@ -69,12 +79,13 @@ func New(store *state.Store, genesis *proof.Genesis, options Options) (*Replayer
 	if options.WorkerCount <= 0 {
 		options.WorkerCount = runtime.GOMAXPROCS(0)
 	}
+	speculator := newSpeculator(store)
 	return &Replayer{
-		store: store, genesisDatabases: genesis.Databases, workerCount: options.WorkerCount,
+		store: store, speculator: speculator, genesisDatabases: genesis.Databases, workerCount: options.WorkerCount,
 		minOverlapBytes: cmp.Or(options.MinOverlapBytes, defaultMinOverlapBytes),
 		decoderPool:     sync.Pool{New: func() any { return new(bodyDecoder) }},
 		executor: executor{
-			window: window, workerCount: options.WorkerCount, budgets: map[proof.PartyID]catalog.WorkBudget{},
+			store: store, speculator: speculator, window: window, workerCount: options.WorkerCount, budgets: map[proof.PartyID]catalog.WorkBudget{},
 			sequences: sequenceCache{groups: map[uint64]*cachedSequenceGroup{}},
 			gaps:      indexGaps{minScanTime: cmp.Or(options.MinGapScanTime, defaultMinGapScanTime)},
 		},
@@ -111,13 +122,16 @@ func wrapBatchError(prepared *Prepared, err error) error {
 
 // executeBatch decides the outcomes of batch and queues its writes. After an error, the batch has ended.
 func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
-	startTime := time.Now()
+	timer := replayer.store.StartStallTimer()
+	if batch.prepared.rowsLoaded != nil {
+		<-batch.prepared.rowsLoaded
+	}
+	batch.result = &Result{DiskWait: timer.GetStallTime()}
 	batch.writer, err = replayer.store.Begin()
 	if err != nil {
 		return wrapBatchError(batch.prepared, err)
 	}
 	replayer.executor.beginBatch(batch.writer, batch.prepared)
-	batch.result = new(Result)
 	batch.result.Outcomes, err = replayer.computeOutcomes(batch.prepared, batch.result)
 	if err != nil {
 		batch.writer.Abort(err)
@@ -127,7 +141,9 @@ func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
 	batch.writer.Seal()
 	replayer.releaseBodies(batch.prepared)
 	batch.result.WasPreparedEarly = batch.prepared.isEarly
-	batch.result.Durations = StageDurations{Prepare: batch.prepared.duration, Execute: time.Since(startTime)}
+	batch.result.Durations = StageDurations{Prepare: batch.prepared.duration, Execute: time.Since(timer.StartTime)}
+	batch.result.DiskWait += replayer.executor.stallTime
+	replayer.oldestSnapshot.Store(uint64(replayer.executor.window.getOldestSnapshot()))
 	return nil
 }
 
@@ -153,6 +169,7 @@ func (replayer *Replayer) computeOutcomes(prepared *Prepared, result *Result) (o
 	if err := executor.writer.AdoptRows(prepared.prefetcher); err != nil {
 		return nil, err
 	}
+	result.PrefetchWaits = prepared.divideWait(result.DiskWait)
 	if executor.header.Height == 1 {
 		if err := executor.createGenesisDatabases(replayer.genesisDatabases); err != nil {
 			return nil, err

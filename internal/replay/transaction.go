@@ -10,6 +10,7 @@ import (
 
 func (executor *executor) executeTransaction(position proof.Position, transaction *proof.Transaction, body *preparedBody) (proof.Outcome, error) {
 	executor.beginChanges(position)
+	executor.progress.body = body
 	affectedRows, err := executor.stageTransaction(transaction, body)
 	outcome := proof.Outcome{Code: proof.OutcomeCommitted, AffectedRows: affectedRows}
 	if err != nil {

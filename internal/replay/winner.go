@@ -10,6 +10,9 @@ import (
 // explainChangedRow returns abort with the newest transaction after snapshotHeight that inserted or deleted the row of
 // change or wrote one of its columns, if the window has it.
 func (executor *executor) explainChangedRow(abort *abortError, change *rowChange, columns table.ColumnSet, snapshotHeight proof.Height) error {
+	if executor.window == nil { // The workers of a precomputer or speculator discard their aborts.
+		return abort
+	}
 	access := txbody.TableAccess{ID: change.schema.ID, SchemaVersion: change.schema.Version, Reads: []txbody.Read{{Key: change.key, Columns: columns}}}
 	err := executor.checkReads(&access, snapshotHeight)
 	if conflict := asAbort(err); conflict != nil {
@@ -25,8 +28,7 @@ func (executor *executor) explainChangedRow(abort *abortError, change *rowChange
 func (executor *executor) explainExistingRow(
 	abort *abortError, change *rowChange, columns table.ColumnSet, lastWriter proof.Position, snapshotHeight proof.Height,
 ) error {
-	// A precomputer's workers have no window, and discard their aborts.
-	if !executor.rules.FindsWinnersByColumn() || executor.window == nil || lastWriter == executor.position {
+	if !executor.rules.FindsWinnersByColumn() || lastWriter == executor.position {
 		return abort.withWinner(lastWriter)
 	}
 	return executor.explainChangedRow(abort, change, columns, snapshotHeight)

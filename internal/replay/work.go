@@ -98,6 +98,10 @@ func (executor *executor) chargeBudget(party proof.PartyID, work uint64) error {
 	return executor.stageSystemRow(budget.EncodeRow(party))
 }
 
+func computeAllowance(bodyLength int) uint64 {
+	return allowancePerTransaction + allowancePerBodyByte*uint64(bodyLength)
+}
+
 // startMeter starts to meter a transaction of the current party. It aborts if the party is in debt.
 func (executor *executor) startMeter(bodyLength int) error {
 	budget, err := executor.readBudget(executor.party.ID)
@@ -108,7 +112,7 @@ func (executor *executor) startMeter(bodyLength int) error {
 	if budget.Used > capacity {
 		return newLimitAbort(DetailWorkBudget)
 	}
-	allowance := allowancePerTransaction + allowancePerBodyByte*uint64(bodyLength)
+	allowance := computeAllowance(bodyLength)
 	executor.meter = workMeter{allowance: allowance, limit: allowance + capacity - budget.Used, hasFullBudget: budget.Used == 0}
 	if executor.rules.LimitsAccessedRowBytes() {
 		executor.meter.maxAccessedBytes = executor.membership.Limits.GetMaxAccessedRowBytes()

@@ -25,6 +25,7 @@ func (executor *executor) stageWrites(body *txbody.Body) (affectedRows uint64, e
 				return 0, err
 			}
 			affectedRows += count
+			executor.progress.index++
 		}
 	}
 	if err := executor.deriveAllEntries(); err != nil {
@@ -32,6 +33,7 @@ func (executor *executor) stageWrites(body *txbody.Body) (affectedRows uint64, e
 	}
 	prechecks := executor.precheckUniqueKeys()
 	for i := range executor.changes.rows {
+		executor.progress.index = i
 		if err := executor.checkKeys(i, prechecks); err != nil {
 			return 0, err
 		}

@@ -54,6 +54,8 @@ type replayReport struct {
 	Aborts                uint64  `json:"aborts"`
 	Cores                 int     `json:"cores"`
 	TransactionsPerSecond float64 `json:"transactions_per_second"`
+	// StalledBatches have waited for the disk.
+	StalledBatches uint64 `json:"stalled_batches"`
 	// BatchDelay is the time from a batch's checkpoint to its commit, with --real-time.
 	BatchDelay     latency `json:"batch_delay_us,omitzero"`
 	PerTransaction struct {
@@ -173,6 +175,7 @@ func (run *benchmark) measureReplay(ctx context.Context, lastHeight proof.Height
 
 	result.Batches, result.Submissions = after.batchCount-before.batchCount, after.submissionCount-before.submissionCount
 	result.Transactions, result.Aborts = after.transactionCount-before.transactionCount, after.abortCount-before.abortCount
+	result.StalledBatches = after.stalledBatchCount - before.stalledBatchCount
 	if result.Transactions == 0 {
 		return result, errors.New("the measured batches contain no transaction")
 	}

@@ -47,10 +47,13 @@ type partyNode struct {
 }
 
 // totals count what the process has replayed.
-type totals struct{ batchCount, submissionCount, transactionCount, abortCount, ledgerBytes uint64 }
+type totals struct{ batchCount, submissionCount, transactionCount, abortCount, ledgerBytes, stalledBatchCount uint64 }
 
 func (totals *totals) addBatch(batch *proof.Batch, result *replay.Result) {
 	totals.batchCount++
+	if result.DiskWait > 0 {
+		totals.stalledBatchCount++
+	}
 	totals.submissionCount += uint64(len(result.Submissions))
 	totals.transactionCount += uint64(len(result.Outcomes))
 	totals.ledgerBytes += uint64(len(batch.Encoded))

@@ -98,7 +98,7 @@ func (iterator *Iterator) advance(needsRow bool) (found bool) {
 		return iterator.entry != nil && iterator.entries.err == nil
 	}
 	for !found && iterator.lookahead != nil {
-		iterator.entry = iterator.lookahead.readEntry(&iterator.entries, iterator.reader.table.log, needsRow)
+		iterator.entry = iterator.lookahead.readEntry(iterator, needsRow)
 		if iterator.entry == nil {
 			break
 		} else if !needsRow && !iterator.entry.IsDead && iterator.entry.Version < iterator.versionCount {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
@@ -8,19 +9,30 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 )
 
-// firstLookaheadLength is small, because many scans stop after a few rows.
-const firstLookaheadLength = 4
+const (
+	// firstLookaheadLength is small, because many scans stop after a few rows.
+	firstLookaheadLength = 4
+	// maxColdLookaheadLength applies to a scan that waits for the disk.
+	maxColdLookaheadLength = 128
+	// minStallCount is the number of rows for which a scan waits before it reads others in advance.
+	minStallCount = 2
+)
 
-// lookahead reads a scan's index entries in groups and prefetches their versions, so that the CPU cache
-// misses of rows that are scattered over the version log overlap.
+// lookahead reads a scan's index entries in groups and prefetches their versions, so that the CPU cache misses
+// and the disk reads of rows that are scattered over the version log overlap.
 type lookahead struct {
 	// items have keys that alias keyBytes.
-	items                            [cpucache.GroupLength]overlay.Item
+	items                            [maxColdLookaheadLength]overlay.Item
 	keyBytes                         []byte
 	itemCount, nextIndex, nextLength int
 	// nextVersion follows the last entry's version. The CPU prefetches consecutive versions itself.
 	nextVersion uint64
 	prefetcher  recordlog.Prefetcher
+
+	// timer has run since the group was read or the last stall, if hasTimer is set.
+	timer      StallTimer
+	hasTimer   bool
+	stallCount int
 }
 
 var lookaheadPool = sync.Pool{New: func() any { return new(lookahead) }}
@@ -32,26 +44,44 @@ func acquireLookahead() *lookahead {
 }
 
 func (group *lookahead) reset() {
-	group.itemCount, group.nextIndex, group.nextLength = 0, 0, firstLookaheadLength
+	group.itemCount, group.nextIndex, group.nextLength, group.stallCount, group.hasTimer = 0, 0, firstLookaheadLength, 0, false
 }
 
-// readEntry returns the next entry, which is valid until the next call, or nil at the end or after an error.
-func (group *lookahead) readEntry(entries *entryIterator, log *recordlog.Log, needsVersions bool) *overlay.Item {
-	if group.nextIndex == group.itemCount {
-		group.readGroup(entries)
+// readEntry returns the iterator's next entry, which is valid until the next call, or nil at the end or after an error.
+func (group *lookahead) readEntry(iterator *Iterator, needsVersions bool) *overlay.Item {
+	hasStalled := group.hasTimer && group.timer.GetStallTime() > 0
+	if hasStalled {
+		group.stallCount++
+	}
+	isCold, isNewGroup := hasStalled && group.stallCount >= minStallCount, group.nextIndex == group.itemCount
+	if isNewGroup {
+		group.readGroup(&iterator.entries, group.stallCount >= minStallCount)
 		if needsVersions {
-			group.prefetchVersions(log)
+			group.prefetchVersions(iterator.reader.table.log)
 		}
 	}
-	if group.itemCount == 0 || entries.err != nil {
+	if group.itemCount == 0 || iterator.entries.err != nil {
 		return nil
+	}
+	if isCold {
+		iterator.preloadEntries(group.items[group.nextIndex:group.itemCount])
+	}
+	if store := iterator.reader.table.store; hasStalled || isNewGroup {
+		// Scans in memory do not read the clock. After a pause, the first slow read is not timed either.
+		if group.hasTimer = needsVersions && store.IsDiskSlow(); group.hasTimer {
+			group.timer = store.StartStallTimer()
+		}
 	}
 	group.nextIndex++
 	return &group.items[group.nextIndex-1]
 }
 
-func (group *lookahead) readGroup(entries *entryIterator) {
-	if entries.isLazy {
+func (group *lookahead) readGroup(entries *entryIterator, isCold bool) {
+	maxLength := cpucache.GroupLength
+	switch {
+	case isCold:
+		maxLength, group.nextLength = maxColdLookaheadLength, max(group.nextLength, cpucache.GroupLength)
+	case entries.isLazy:
 		group.nextLength = 1
 	}
 	keyBytes := group.keyBytes[:0]
@@ -60,19 +90,41 @@ func (group *lookahead) readGroup(entries *entryIterator) {
 		keyBytes = append(keyBytes, entries.item.Key...)
 		item.Key, item.Version, item.IsDead = keyBytes[start:], entries.item.Version, entries.item.IsDead
 	}
-	group.keyBytes, group.nextIndex, group.nextLength = keyBytes, 0, min(2*group.nextLength, len(group.items))
+	group.keyBytes, group.nextIndex, group.nextLength = keyBytes, 0, min(2*group.nextLength, maxLength)
 }
 
 func (group *lookahead) prefetchVersions(log *recordlog.Log) {
-	items := group.items[:group.itemCount]
-	if len(items) < 2 {
+	if group.itemCount < 2 {
 		return
 	}
-	for index := range items {
-		if items[index].Version != group.nextVersion {
-			group.prefetcher.AddRecord(log, items[index].Version)
+	for items := range slices.Chunk(group.items[:group.itemCount], cpucache.GroupLength) {
+		for index := range items {
+			if items[index].Version != group.nextVersion {
+				group.prefetcher.AddRecord(log, items[index].Version)
+			}
+			group.nextVersion = items[index].Version + 1
 		}
-		group.nextVersion = items[index].Version + 1
+		group.prefetcher.LoadRecords()
 	}
-	group.prefetcher.LoadRecords()
+}
+
+// preloadEntries reads the rows of items into the caches, in parallel. It leaves errors for the iterator to find.
+func (iterator *Iterator) preloadEntries(items []overlay.Item) {
+	var scattered []*overlay.Item
+	for index := range items {
+		// A cursor reads consecutive versions ahead by itself, and a past scan may skip a later version.
+		if item := &items[index]; item.Version < iterator.versionCount && (index == 0 || item.Version != items[index-1].Version+1) {
+			scattered = append(scattered, item)
+		}
+	}
+	target := iterator.reader.table
+	_ = runTasks(len(scattered), maxConcurrentReads, true, func(index int) error {
+		loader := Iterator{
+			entry: scattered[index], reader: target.newVersionReader(), schema: iterator.schema, index: iterator.index,
+			height: iterator.height, versionCount: iterator.versionCount, includesTombstones: iterator.includesTombstones,
+		}
+		loader.reader.ctx, loader.reader.cursor.MaxLength = iterator.reader.ctx, maxSpeculativeLength
+		_, _ = loader.resolveEntry()
+		return nil
+	})
 }

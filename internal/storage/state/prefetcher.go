@@ -7,8 +7,12 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// maxEarlyPrefetchBytes is small, because many batches can wait for their Writer.
-const maxEarlyPrefetchBytes = 8 << 20
+const (
+	// maxEarlyPrefetchBytes is small, because many batches can wait for their Writer.
+	maxEarlyPrefetchBytes = 8 << 20
+	// maxPrefetchReads bounds the threads that the Prefetchers of all those batches block.
+	maxPrefetchReads = 256
+)
 
 // Prefetcher looks up the keys of a batch before its turn, in parallel with other batches. Its Writer then only
 // confirms that each result is still current. It is not safe for concurrent use.
@@ -16,10 +20,6 @@ type Prefetcher struct {
 	base  *Snapshot
 	store *Store
 	slots slotTable
-
-	uniqueKeys     []uniqueKeyLookup
-	uniqueKeyBytes []byte
-	absent         absentKeys
 }
 
 var prefetcherPool = sync.Pool{New: func() any { return new(Prefetcher) }}
@@ -45,20 +45,25 @@ func (prefetcher *Prefetcher) Request(id table.ID, key []byte, hint Hint) {
 	slot.addHint(hint, counts.versionCount)
 }
 
-// RequestUniqueKey queues the lookup of a key that the batch may add to a unique secondary index. It copies key.
-func (prefetcher *Prefetcher) RequestUniqueKey(id table.ID, index *table.Index, key []byte) {
-	if target := prefetcher.base.getCounts(id).table; target != nil {
-		prefetcher.uniqueKeyBytes = append(prefetcher.uniqueKeyBytes, key...)
-		prefetcher.uniqueKeys = append(prefetcher.uniqueKeys, uniqueKeyLookup{target, index, prefetcher.uniqueKeyBytes[len(prefetcher.uniqueKeyBytes)-len(key):]})
+// CountRequests returns the number of distinct keys so far, which is the index of the next one.
+func (prefetcher *Prefetcher) CountRequests() int { return len(prefetcher.slots.slots) }
+
+// LoadCachedRows performs the queued lookups that need no I/O, and returns the indexes of the others.
+func (prefetcher *Prefetcher) LoadCachedRows() (remaining []int) {
+	slots := prefetcher.slots.slots
+	_ = slotLoader{store: prefetcher.store, base: prefetcher.base, isCacheOnly: true}.loadSlots(slots, maxEarlyPrefetchBytes)
+	for index := range slots {
+		if !slots[index].isLoaded {
+			remaining = append(remaining, index)
+		}
 	}
+	return remaining
 }
 
 // LoadRows performs the queued lookups. It leaves errors for the Writer to find.
 func (prefetcher *Prefetcher) LoadRows() {
-	_ = slotLoader{prefetcher.store, prefetcher.base}.loadSlots(prefetcher.slots.slots, maxEarlyPrefetchBytes)
-	prefetcher.absent = prefetcher.store.findAbsentKeys(prefetcher.uniqueKeys)
-	clear(prefetcher.uniqueKeys)
-	prefetcher.uniqueKeys, prefetcher.uniqueKeyBytes = prefetcher.uniqueKeys[:0], prefetcher.uniqueKeyBytes[:0]
+	store := prefetcher.store
+	_ = slotLoader{store: store, base: prefetcher.base, readSlots: store.prefetchSlots}.loadSlots(prefetcher.slots.slots, maxEarlyPrefetchBytes)
 }
 
 // AdoptRows takes over the lookups of prefetcher, which then ends, and repeats those that are outdated or missing.
@@ -66,8 +71,7 @@ func (prefetcher *Prefetcher) LoadRows() {
 func (writer *Writer) AdoptRows(prefetcher *Prefetcher) error {
 	writer.buffers.slots, prefetcher.slots = prefetcher.slots, writer.buffers.slots
 	slots, layers, loadedHeight := writer.buffers.slots.slots, writer.store.layers.Load(), prefetcher.base.height
-	writer.absent = prefetcher.absent
-	prefetcher.store, prefetcher.base, prefetcher.absent = nil, nil, absentKeys{}
+	prefetcher.store, prefetcher.base = nil, nil
 	prefetcherPool.Put(prefetcher)
 	for index := range slots {
 		slot := &slots[index]
@@ -82,6 +86,19 @@ func (writer *Writer) AdoptRows(prefetcher *Prefetcher) error {
 		writer.copyUncommittedVersion(slot)
 	}
 	return writer.Prefetch()
+}
+
+// GetLoaded is Get if that needs no lookup in the store. Otherwise isLoaded is false.
+func (writer *Writer) GetLoaded(id table.ID, key []byte) (row Row, isLoaded bool) {
+	target := writer.store.tables[id]
+	if target == nil {
+		return Row{}, true
+	}
+	slot := writer.getSlot(target, key)
+	if slot.row.Data == nil {
+		return Row{}, slot.isLoaded
+	}
+	return slot.row, slot.isLoaded
 }
 
 // isCurrent is true only if no committed batch has written the key since the slot was loaded. All those batches must be in changes.

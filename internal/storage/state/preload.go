@@ -30,7 +30,7 @@ func (store *Store) PreloadVersions(versions iter.Seq2[table.ID, proof.VersionIn
 			}
 		}
 	}
-	_ = runTasks(len(locations), minConcurrentReads, false, func(number int) error {
+	_ = runTasks(len(locations), maxConcurrentReads, store.IsDiskSlow(), func(number int) error {
 		target, index := locations[number].table, locations[number].index
 		if isLive, _ := target.bitmap.IsSet(index); !isLive {
 			return nil

@@ -89,14 +89,17 @@ func (options *Options) applyDefaults() {
 // a caller that retains many of them should copy them.
 type Store struct {
 	options    Options
+	disk       diskMonitor
 	files      *appendfile.Directory
 	lsm        *lsm.DB
 	bitmapPool *bitmap.Pool
 	hints      hintCache
-	results    *recordlog.Log
-	catalogs   catalogCache
-	pastKeys   pastKeyCache
-	damage     chan *DamageError
+	// prefetchSlots has an element for each disk read that a Prefetcher is making.
+	prefetchSlots chan struct{}
+	results       *recordlog.Log
+	catalogs      catalogCache
+	pastKeys      pastKeyCache
+	damage        chan *DamageError
 
 	snapshot atomic.Pointer[Snapshot]
 	layers   atomic.Pointer[indexLayers]
@@ -141,17 +144,19 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	options.applyDefaults()
 	store := &Store{
-		options:      options,
-		bitmapPool:   bitmap.NewPool(options.CacheBytes / 8),
-		hints:        newHintCache(options.CacheBytes / 128),
-		tables:       map[table.ID]*tableStore{},
-		damage:       make(chan *DamageError, 1),
-		captured:     make(chan struct{}),
-		syncRequests: make(chan struct{}, 1),
-		flushQueue:   make(chan logExtent, 16),
-		failed:       make(chan struct{}),
-		closing:      make(chan struct{}),
+		options:       options,
+		bitmapPool:    bitmap.NewPool(options.CacheBytes / 8),
+		hints:         newHintCache(options.CacheBytes / 128),
+		prefetchSlots: make(chan struct{}, maxPrefetchReads),
+		tables:        map[table.ID]*tableStore{},
+		damage:        make(chan *DamageError, 1),
+		captured:      make(chan struct{}),
+		syncRequests:  make(chan struct{}, 1),
+		flushQueue:    make(chan logExtent, 16),
+		failed:        make(chan struct{}),
+		closing:       make(chan struct{}),
 	}
+	store.disk.FS, store.options.FS = options.FS, &store.disk
 	if err := store.openFiles(); err != nil {
 		return nil, fmt.Errorf("open state %s: %w", options.Directory, err)
 	}

@@ -74,8 +74,6 @@ func (writer *Writer) LocateUniqueKey(schema *table.Schema, index *table.Index, 
 		return Absent
 	case layers.hasUniqueKey(space, key, hash):
 		return PossiblyAnywhere
-	case writer.absent.layers == layers && writer.absent.keys[absentKey{space, string(key)}]:
-		return Absent
 	}
 	return PossiblyOnDisk
 }

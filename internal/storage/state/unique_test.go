@@ -68,45 +68,6 @@ func TestUniqueKeyIsFoundInEveryLayer(t *testing.T) {
 	}
 }
 
-func TestPrefetchedAbsenceOfUniqueKeyEndsWithItsInsertion(t *testing.T) {
-	// More distinct gaps than the LSM caches, so that only the Prefetcher knows of the last key.
-	const soughtCount, lastCategory = 1000, 2*1000 - 1
-	for syncCount := -1; syncCount <= 2; syncCount++ {
-		store, schema := statetest.Open(t, vfs.NewMem()), newUniqueSchema(t)
-		insertAndSync := func(firstCategory, endCategory, syncCount int) {
-			for round := 0; round <= syncCount; round++ {
-				writer, err := store.Begin()
-				require.NoError(t, err)
-				for category := firstCategory; category < endCategory && round == 0; category += 2 {
-					_, err = writer.Put(testTableID, schema, statetest.NewWrite(schema, category, category, nil))
-					require.NoError(t, err)
-				}
-				_, err = writer.Commit(nil)
-				require.NoError(t, err)
-				if round < syncCount {
-					require.NoError(t, store.Sync())
-				}
-			}
-		}
-		insertAndSync(0, lastCategory+2, 2)
-		prefetcher := store.NewPrefetcher()
-		for number := range soughtCount {
-			prefetcher.RequestUniqueKey(testTableID, &schema.Indexes[0], encodeCategory(schema, 2*number+1))
-		}
-		prefetcher.RequestUniqueKey(testTableID, &schema.Indexes[0], encodeCategory(schema, 2))
-		prefetcher.LoadRows()
-		insertAndSync(lastCategory, lastCategory+1, syncCount)
-
-		writer, err := store.Begin()
-		require.NoError(t, err)
-		t.Cleanup(func() { writer.Abort(state.ErrClosed) })
-		require.NoError(t, writer.AdoptRows(prefetcher))
-		isInserted := syncCount >= 0
-		require.Equal(t, isInserted, writer.LocateUniqueKey(schema, &schema.Indexes[0], encodeCategory(schema, lastCategory)) != state.Absent, "syncCount=%d", syncCount)
-		require.True(t, mayHaveCategory(t, writer, schema, 2))
-	}
-}
-
 func TestStoredFilterHidesNoUniqueKeyUnlessEditedWhichTheScrubDetects(t *testing.T) {
 	disk, random, schema := vfs.NewMem(), rand.New(rand.NewPCG(1, 2)), newUniqueSchema(t)
 	var categories []int

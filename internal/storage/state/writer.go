@@ -41,7 +41,6 @@ type Writer struct {
 	// base is the newest snapshot at Begin, and previous has the batches above it, oldest first.
 	base     *Snapshot
 	previous []*batchBuffers
-	absent   absentKeys
 
 	hasWritten, holdsWriteMutex, isSealed bool
 }

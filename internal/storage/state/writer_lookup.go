@@ -20,7 +20,8 @@ const (
 	// maxSpeculativeLength is the longest record that is read for a hint or a prefetch. Replay does not
 	// meter those reads, so a small transaction must not be able to make them expensive.
 	maxSpeculativeLength = 16 << 10
-	minConcurrentReads   = 16
+	// maxConcurrentReads applies to one batch or scan.
+	maxConcurrentReads = 64
 )
 
 // getSlot returns the slot of key, which is valid until the next call. A new one starts as a copy from
@@ -83,9 +84,14 @@ func (slot *keySlot) addHint(hint Hint, versionCount uint64) {
 type slotLoader struct {
 	store *Store
 	base  *Snapshot
+	// isCacheOnly leaves the slots unloaded that need I/O. readSlots, unless nil, limits those reads across loaders.
+	isCacheOnly bool
+	readSlots   chan struct{}
 }
 
-func (writer *Writer) getLoader() slotLoader { return slotLoader{writer.store, writer.base} }
+func (writer *Writer) getLoader() slotLoader {
+	return slotLoader{store: writer.store, base: writer.base}
+}
 
 func (slot *keySlot) getSpace() lsm.Space {
 	return newSpace(spaceLive, slot.table.id, table.PrimaryIndex)
@@ -133,11 +139,22 @@ func (loader slotLoader) loadChunk(slots []keySlot, maxBytes int64) error {
 			return err
 		}
 	}
-	if len(uncached) == 0 {
+	if len(uncached) == 0 || loader.isCacheOnly {
 		return nil
 	}
-	return runTasks(len(uncached), max(minConcurrentReads, runtime.GOMAXPROCS(0)), len(uncached) >= minParallelCount, func(index int) error {
-		return loadSlot(uncached[index], false)
+	return runTasks(len(uncached), maxConcurrentReads, loader.store.IsDiskSlow() || len(uncached) >= minParallelCount, func(index int) error {
+		if loader.readSlots != nil {
+			loader.readSlots <- struct{}{}
+			defer func() { <-loader.readSlots }()
+		}
+		slot := uncached[index]
+		err := loadSlot(slot, false)
+		if err == nil && slot.hasVersion {
+			// A lookup without the hint, and an update of the live bit, then read nothing either.
+			loader.store.hints.putHint(slot.hash, uint64(slot.row.Index))
+			_, err = slot.table.bitmap.IsSet(uint64(slot.row.Index))
+		}
+		return err
 	})
 }
 

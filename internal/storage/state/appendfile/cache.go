@@ -2,6 +2,7 @@ package appendfile
 
 import (
 	"math/bits"
+	"math/rand/v2"
 	"sync/atomic"
 )
 
@@ -26,9 +27,10 @@ func (key blockKey) computeHash() uint64 {
 }
 
 type cacheEntry struct {
-	key          blockKey
-	data         *block
-	isReferenced atomic.Bool
+	key  blockKey
+	data *block
+	// lastUse is a value of blockCache.epoch.
+	lastUse atomic.Uint32
 }
 
 // cacheSet fills one CPU cache line. The tags only avoid pointer loads; cacheEntry.key decides.
@@ -37,15 +39,19 @@ type cacheSet struct {
 	entries [cacheWayCount]atomic.Pointer[cacheEntry]
 }
 
-// blockCache is a lock-free set-associative cache with second-chance eviction. Blocks are immutable
-// and reclaimed by the garbage collector, so readers alias them without reference counts. Racing
-// insertions can lose or duplicate an entry, which costs one more read.
+// blockCache is a lock-free set-associative cache that evicts the least recently used block of a set, so a
+// prefetched block stays until it is needed. Blocks are immutable and reclaimed by the garbage collector, so readers
+// alias them without reference counts. Racing insertions can lose or duplicate an entry, which costs one more read.
 type blockCache struct {
 	sets []cacheSet
+	// epoch advances about epochsPerTurnover times while insertions replace the whole cache.
+	epoch *atomic.Uint32
 }
 
+const epochsPerTurnover = 64
+
 func newBlockCache(capacityBytes int64) blockCache {
-	return blockCache{sets: make([]cacheSet, max(1, capacityBytes/(BlockSize*cacheWayCount)))}
+	return blockCache{sets: make([]cacheSet, max(1, capacityBytes/(BlockSize*cacheWayCount))), epoch: new(atomic.Uint32)}
 }
 
 func (cache blockCache) findSet(hash uint64) *cacheSet {
@@ -61,8 +67,8 @@ func (cache blockCache) getBlock(key blockKey) *block {
 			continue
 		}
 		if entry := set.entries[way].Load(); entry != nil && entry.key == key {
-			if !entry.isReferenced.Load() {
-				entry.isReferenced.Store(true)
+			if epoch := cache.epoch.Load(); entry.lastUse.Load() != epoch {
+				entry.lastUse.Store(epoch)
 			}
 			return entry.data
 		}
@@ -73,22 +79,26 @@ func (cache blockCache) getBlock(key blockKey) *block {
 func (cache blockCache) putBlock(key blockKey, data *block) {
 	hash := key.computeHash()
 	set := cache.findSet(hash)
-	way := set.chooseVictim(hash % cacheWayCount)
-	set.entries[way].Store(&cacheEntry{key: key, data: data})
+	if rand.IntN(len(cache.sets)*cacheWayCount) < epochsPerTurnover {
+		cache.epoch.Add(1)
+	}
+	entry := &cacheEntry{key: key, data: data}
+	entry.lastUse.Store(cache.epoch.Load())
+	way := set.chooseVictim(entry.lastUse.Load())
+	set.entries[way].Store(entry)
 	set.tags[way].Store(hash)
 }
 
-func (set *cacheSet) chooseVictim(firstWay uint64) uint64 {
-	for way := range uint64(cacheWayCount) {
-		if set.entries[way].Load() == nil {
+func (set *cacheSet) chooseVictim(epoch uint32) (victim int) {
+	maxAge := int32(-1)
+	for way := range cacheWayCount {
+		entry := set.entries[way].Load()
+		if entry == nil {
 			return way
 		}
-	}
-	for step := range uint64(cacheWayCount) {
-		way := (firstWay + step) % cacheWayCount
-		if !set.entries[way].Load().isReferenced.Swap(false) {
-			return way
+		if age := int32(epoch - entry.lastUse.Load()); age > maxAge {
+			victim, maxAge = way, age
 		}
 	}
-	return firstWay
+	return victim
 }

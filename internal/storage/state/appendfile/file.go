@@ -1,6 +1,7 @@
 package appendfile
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 )
 
 // tail lists the last blocks of a file: all that are not yet completely on disk, and the retained ones before
@@ -34,8 +36,10 @@ type File struct {
 	spareBlocks    []block
 	allocatedCount int
 
-	tailMutex sync.Mutex           // Serializes replacements of tail.
-	tail      atomic.Pointer[tail] // nil until the first use.
+	// tailLoadMutex is taken before tailMutex by those who may wait for the disk.
+	tailLoadMutex notify.Mutex
+	tailMutex     sync.Mutex           // Serializes replacements of tail.
+	tail          atomic.Pointer[tail] // nil until the first use.
 
 	// The caller serializes SealBefore and Unseal, which use these.
 	sealedEnd  uint64
@@ -92,6 +96,8 @@ func (file *File) getTail() (*tail, error) {
 }
 
 func (file *File) loadTail() (*tail, error) {
+	_ = file.tailLoadMutex.Lock(context.Background()) // That context never ends.
+	defer file.tailLoadMutex.Unlock()
 	file.tailMutex.Lock()
 	defer file.tailMutex.Unlock()
 	if current := file.tail.Load(); current != nil {
@@ -234,8 +240,8 @@ func (file *File) Overwrite(offset uint64, data []byte) error {
 	return nil
 }
 
-// readWindow returns the bytes from offset to the end of its block.
-func (file *File) readWindow(offset uint64, isCacheOnly bool) ([]byte, error) {
+// readWindow returns the bytes from offset to the end of its block. A cache miss also loads the rest of expectedLength bytes.
+func (file *File) readWindow(offset, expectedLength uint64, isCacheOnly bool) ([]byte, error) {
 	if isCacheOnly && file.tail.Load() == nil {
 		return nil, ErrNotCached
 	}
@@ -260,11 +266,10 @@ func (file *File) readWindow(offset uint64, isCacheOnly bool) ([]byte, error) {
 	if isCacheOnly {
 		return nil, ErrNotCached
 	}
-	data := new(block)
-	if err := file.readAt(data[:], index*BlockSize); err != nil {
+	data, err := file.loadBlocks(key, min(current.firstIndex, (offset+expectedLength+BlockSize-1)/BlockSize))
+	if err != nil {
 		return nil, err
 	}
-	file.directory.cache.putBlock(key, data)
 	return data[offset%BlockSize:], nil
 }
 

@@ -24,7 +24,7 @@ func PrefetchSpans(spans []Span) {
 	}
 	for index := range spans {
 		span := &spans[index]
-		if window, err := span.File.readWindow(span.Offset, true); err == nil {
+		if window, err := span.File.readWindow(span.Offset, 0, true); err == nil {
 			span.Data = window[:min(len(window), span.Length)]
 			cpucache.PrefetchBytes(span.Data)
 		}

@@ -15,16 +15,19 @@ type Reader struct {
 	// IsCacheOnly makes a read that needs I/O fail with ErrNotCached.
 	IsCacheOnly bool
 
-	file   *File
-	offset uint64
-	window []byte    // Starts at offset.
-	stream io.Reader // Replaces file.
+	file *File
+	// startOffset is the first value of offset.
+	startOffset, offset uint64
+	window              []byte    // Starts at offset.
+	stream              io.Reader // Replaces file.
 	// buffer holds every window of an uncached or stream reader.
 	buffer []byte
 }
 
 // NewReader returns a reader at offset.
-func (file *File) NewReader(offset uint64) Reader { return Reader{file: file, offset: offset} }
+func (file *File) NewReader(offset uint64) Reader {
+	return Reader{file: file, startOffset: offset, offset: offset}
+}
 
 // NewUncachedReader returns a reader of flushed bytes that neither consults nor fills the cache.
 func (file *File) NewUncachedReader(offset uint64) Reader {
@@ -45,7 +48,8 @@ func (reader *Reader) Skip(length uint64) {
 	reader.window = reader.window[min(length, uint64(len(reader.window))):]
 }
 
-func (reader *Reader) fillWindow() (err error) {
+// fillWindow reads ahead by expectedLength or, if that is more, by as many bytes as the reader has passed.
+func (reader *Reader) fillWindow(expectedLength uint64) (err error) {
 	switch {
 	case len(reader.window) > 0:
 	case reader.stream != nil:
@@ -53,7 +57,7 @@ func (reader *Reader) fillWindow() (err error) {
 	case reader.buffer != nil:
 		reader.window, err = reader.file.readUncachedWindow(reader.offset, reader.buffer)
 	default:
-		reader.window, err = reader.file.readWindow(reader.offset, reader.IsCacheOnly)
+		reader.window, err = reader.file.readWindow(reader.offset, max(expectedLength, reader.offset-reader.startOffset), reader.IsCacheOnly)
 	}
 	return err
 }
@@ -63,9 +67,10 @@ func readStreamWindow(stream io.Reader, window []byte) ([]byte, error) {
 	return window[:length], err
 }
 
-// PrefetchBytes starts loading the next length bytes into the CPU cache, as far as they lie in one block.
-func (reader *Reader) PrefetchBytes(length int) error {
-	err := reader.fillWindow()
+// PrefetchBytes starts loading the next length bytes into the CPU cache, as far as they lie in one block. If that
+// block must be read from the disk, the same read takes the rest of readLength bytes.
+func (reader *Reader) PrefetchBytes(length int, readLength uint64) error {
+	err := reader.fillWindow(readLength)
 	cpucache.PrefetchBytes(reader.window[:min(length, len(reader.window))])
 	return err
 }
@@ -78,7 +83,7 @@ func (reader *Reader) ReadBytes(length uint64) ([]byte, error) {
 	if length == 0 {
 		return nil, nil
 	}
-	if err := reader.fillWindow(); err != nil {
+	if err := reader.fillWindow(length); err != nil {
 		return nil, err
 	}
 	if length > uint64(len(reader.window)) {
@@ -92,7 +97,7 @@ func (reader *Reader) ReadBytes(length uint64) ([]byte, error) {
 // AppendBytes appends the next length bytes to buffer.
 func (reader *Reader) AppendBytes(buffer []byte, length uint64) ([]byte, error) {
 	for length > 0 {
-		if err := reader.fillWindow(); err != nil {
+		if err := reader.fillWindow(length); err != nil {
 			return nil, err
 		}
 		chunkLength := min(length, uint64(len(reader.window)))
@@ -110,7 +115,7 @@ func (reader *Reader) ReadUvarint() (uint64, error) {
 	}
 	var value uint64
 	for shift := 0; shift < 64; shift += 7 {
-		if err := reader.fillWindow(); err != nil {
+		if err := reader.fillWindow(1); err != nil {
 			return 0, err
 		}
 		next := reader.window[0]

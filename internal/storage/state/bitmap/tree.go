@@ -143,27 +143,45 @@ func (tree *Tree) findTile(tier int, leafIndex uint64, marksStale bool) (current
 	return current, err
 }
 
-func (tree *Tree) loadTile(parent *tile, tier int, tileIndex uint64) (*tile, error) {
-	tree.loadMutex.Lock()
-	defer tree.loadMutex.Unlock()
-	pointer := &parent.children[tileIndex%slotCount]
-	if loaded := pointer.Load(); loaded != nil {
-		return loaded, nil
-	}
+// readTile reads a tile whose root should be expected.
+func (tree *Tree) readTile(tier int, tileIndex uint64, expected merkle.Hash) (*tile, error) {
 	loaded := &tile{nodes: new([2 * slotCount]merkle.Hash)}
 	if tier == 0 {
 		loaded.words = new([slotCount * wordsPerLeaf]atomic.Uint64)
 	} else {
 		loaded.children = new(tileChildren)
 	}
-	if expected := parent.nodes[slotCount+tileIndex%slotCount]; !expected.IsZero() {
-		err := tree.source(encodeSlotKey(tier, tileIndex*slotCount), encodeSlotKey(tier, (tileIndex+1)*slotCount), loaded.decodeSlot)
-		if err != nil {
+	if expected.IsZero() {
+		return loaded, nil
+	}
+	if err := tree.source(encodeSlotKey(tier, tileIndex*slotCount), encodeSlotKey(tier, (tileIndex+1)*slotCount), loaded.decodeSlot); err != nil {
+		return nil, err
+	}
+	loaded.rehashAncestors(1<<slotCount - 1)
+	if actual := loaded.nodes[1]; actual != expected {
+		return nil, fmt.Errorf("%w: bitmap tile tier=%d index=%d: expected root %s, actual %s", appendfile.ErrCorrupt, tier, tileIndex, expected, actual)
+	}
+	return loaded, nil
+}
+
+// loadTile reads without loadMutex, so that the reads of several tiles overlap.
+func (tree *Tree) loadTile(parent *tile, tier int, tileIndex uint64) (*tile, error) {
+	tree.loadMutex.Lock()
+	defer tree.loadMutex.Unlock()
+	pointer, root := &parent.children[tileIndex%slotCount], &parent.nodes[slotCount+tileIndex%slotCount]
+	if attached := pointer.Load(); attached != nil {
+		return attached, nil
+	}
+	expected := *root
+	tree.loadMutex.Unlock()
+	loaded, err := tree.readTile(tier, tileIndex, expected)
+	tree.loadMutex.Lock()
+	if attached := pointer.Load(); attached != nil {
+		return attached, nil
+	}
+	if err != nil || *root != expected { // Meanwhile the tile may have been loaded, changed, stored and evicted.
+		if loaded, err = tree.readTile(tier, tileIndex, *root); err != nil {
 			return nil, err
-		}
-		loaded.rehashAncestors(1<<slotCount - 1)
-		if actual := loaded.nodes[1]; actual != expected {
-			return nil, fmt.Errorf("%w: bitmap tile tier=%d index=%d: expected root %s, actual %s", appendfile.ErrCorrupt, tier, tileIndex, expected, actual)
 		}
 	}
 	if tier == 1 {

@@ -80,16 +80,14 @@ func (cursor *Cursor) seekInRecords(index uint64) error {
 	}
 	indexWithOffset := index - index%recordsPerOffset
 	if cursor.segment != nil || cursor.nextIndex == 0 || cursor.nextIndex < indexWithOffset || cursor.nextIndex > index {
-		offsetReader := cursor.log.offsets.NewReader(computeOffsetBytes(indexWithOffset))
-		offsetReader.IsCacheOnly = cursor.IsCacheOnly
-		offset, err := readOffset(offsetReader)
+		offset, groupBytes, err := cursor.locateGroup(indexWithOffset)
 		if err != nil {
 			return err
 		}
 		cursor.reader, cursor.nextIndex, cursor.segment = cursor.log.records.NewReader(offset), indexWithOffset, nil
 		cursor.reader.IsCacheOnly = cursor.IsCacheOnly
 		// Otherwise each skipped record would be a cache miss that depends on the one before.
-		if err := cursor.reader.PrefetchBytes(estimateSeekBytes(index)); err != nil {
+		if err := cursor.reader.PrefetchBytes(estimateSeekBytes(index), groupBytes); err != nil {
 			return err
 		}
 	}
@@ -101,6 +99,28 @@ func (cursor *Cursor) seekInRecords(index uint64) error {
 		cursor.reader.Skip(checksumSize + length&^referenceFlag)
 	}
 	return nil
+}
+
+// locateGroup returns the offset of the record at index, which must have one, and the bytes that one disk read should take
+// from there: all up to the next stored offset, if that is at hand and near.
+func (cursor *Cursor) locateGroup(index uint64) (offset, length uint64, err error) {
+	const maxLength = 4 * appendfile.BlockSize
+	offsets, start := cursor.log.offsets, computeOffsetBytes(index)
+	byteCount := uint64(2 * offsetSize)
+	if start+byteCount > offsets.FlushedSize() || (start+offsetSize)%appendfile.BlockSize == 0 {
+		byteCount = offsetSize
+	}
+	reader := offsets.NewReader(start)
+	reader.IsCacheOnly = cursor.IsCacheOnly
+	encoded, err := reader.ReadBytes(byteCount)
+	if err != nil {
+		return 0, 0, err
+	}
+	offset = binary.BigEndian.Uint64(encoded)
+	if length = binary.BigEndian.Uint64(encoded[byteCount-offsetSize:]) - offset; length > maxLength {
+		length = 0
+	}
+	return offset, length, nil
 }
 
 func readOffset(reader appendfile.Reader) (uint64, error) {

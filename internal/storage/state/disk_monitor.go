@@ -1,0 +1,80 @@
+package state
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// minSlowReadTime separates reads that reach a device from those that the page cache answers.
+	minSlowReadTime = 50 * time.Microsecond
+	// maxMonitoredReadBytes excludes the reads of merges and scrubs, which are slow because of their size.
+	maxMonitoredReadBytes = 32 << 10
+	// averagedReadCount is the inverse weight of a read in the moving average.
+	averagedReadCount = 32
+)
+
+// diskMonitor is a file system that notices slow reads.
+type diskMonitor struct {
+	vfs.FS
+	slowReadCount atomic.Uint64
+	// averageReadTime may lose concurrent updates.
+	averageReadTime atomic.Int64
+}
+
+type monitoredFile struct {
+	vfs.File
+	monitor *diskMonitor
+}
+
+func (monitor *diskMonitor) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := monitor.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return monitoredFile{file, monitor}, nil
+}
+
+func (file monitoredFile) ReadAt(destination []byte, offset int64) (int, error) {
+	startTime := time.Now()
+	length, err := file.File.ReadAt(destination, offset)
+	if monitor, readTime := file.monitor, time.Since(startTime); len(destination) <= maxMonitoredReadBytes {
+		average := monitor.averageReadTime.Load()
+		monitor.averageReadTime.Store(average + (int64(readTime)-average)/averagedReadCount)
+		if readTime >= minSlowReadTime {
+			monitor.slowReadCount.Add(1)
+		}
+	}
+	return length, err
+}
+
+// IsDiskSlow reports whether the last reads took so long that the next ones are worth other goroutines.
+func (store *Store) IsDiskSlow() bool {
+	return time.Duration(store.disk.averageReadTime.Load()) >= minSlowReadTime/2
+}
+
+// StallTimer tells whether an operation has waited for the disk.
+type StallTimer struct {
+	StartTime     time.Time
+	monitor       *diskMonitor
+	slowReadCount uint64
+}
+
+// StartStallTimer precedes the operation.
+func (store *Store) StartStallTimer() StallTimer {
+	return StallTimer{time.Now(), &store.disk, store.disk.slowReadCount.Load()}
+}
+
+// GetStallTime returns the time since the start if that is long enough for a slow read, and one has ended meanwhile. Otherwise
+// it returns 0. Neither a wait for a core nor another goroutine's read counts alone.
+func (timer StallTimer) GetStallTime() time.Duration {
+	if timer.monitor.slowReadCount.Load() == timer.slowReadCount {
+		return 0
+	}
+	if elapsed := time.Since(timer.StartTime); elapsed >= minSlowReadTime {
+		return elapsed
+	}
+	return 0
+}
