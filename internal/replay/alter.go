@@ -20,8 +20,9 @@ func (run *commandRun) alterTable(target *table.Schema, nextAutoIncrement uint64
 	if err != nil {
 		return err
 	}
+	isApproved := run.proposal.approval.NeedsQuorum || len(altered.Schema.Policy.Approvers) > 0 && alterationImpact != impactImportEnd
 	// A quorum may validate the foreign keys of any table, which gives it no right to the counter.
-	raise := catalog.CounterRaise{Minimum: nextAutoIncrement, HasQuorum: run.proposal.needsQuorum && alterationImpact != impactValidation}
+	raise := catalog.CounterRaise{Minimum: nextAutoIncrement, HasQuorum: isApproved && alterationImpact != impactValidation}
 	current := altered.Schema
 	if !isDerivedFrom(target, current) {
 		return newAbort(proof.OutcomeSchemaChanged, "").withTable(current.ID)
@@ -108,7 +109,10 @@ func (executor *executor) validateTarget(current, target *table.Schema) error {
 			return newSchemaAbort("foreign key " + key.Name + " refers to a column that would be dropped or converted").withTable(reference.Child.ID)
 		}
 	}
-	return executor.validateForeignKeys(current.ID, target)
+	if err := executor.validateForeignKeys(current.ID, target); err != nil {
+		return err
+	}
+	return executor.validatePolicyReads(current, target)
 }
 
 // validateSelfReferences refuses a foreign key within the table whose parents a job could not look up,

@@ -22,6 +22,8 @@ const (
 	impactDrop
 	// impactValidation only validates foreign keys. The owner needs no quorum for it under any policy, and a quorum not the owner.
 	impactValidation
+	// impactImportEnd only removes the import grant of the party, which needs nobody's consent.
+	impactImportEnd
 )
 
 // classifyAlteration returns the impact of replacing the schema of table id with target.
@@ -30,6 +32,8 @@ func (run *commandRun) classifyAlteration(id table.ID, target *table.Schema) imp
 	case current == nil:
 	case policy.OnlyValidatesForeignKeys(current, target):
 		return impactValidation
+	case current.Policy.Import.Party == run.party.ID && policy.OnlyEndsImport(current, target):
+		return impactImportEnd
 	case current.Policy.BindsOwner && !policy.KeepsProtection(run.rules, current, target):
 		return impactDestructive
 	}
@@ -45,6 +49,8 @@ type ownedObject struct {
 	version uint64
 	// requiresQuorum is set if the table's policy denies the command to the owner alone.
 	requiresQuorum bool
+	// approvers, unless empty, decide in place of the owner.
+	approvers []proof.PartyID
 }
 
 // authorizeObject aborts unless the party may run a command on object, alone or by voting. An object whose
@@ -53,7 +59,15 @@ func (run *commandRun) authorizeObject(object ownedObject, commandImpact impact)
 	_, hasOwner := run.membership.FindParty(object.owner)
 	isOwner, letsQuorumDrop := object.owner == run.party.ID, run.rules.LetsQuorumDropAnyObject()
 	isVote := !hasOwner || object.requiresQuorum || !isOwner && (commandImpact == impactDrop && letsQuorumDrop || commandImpact == impactValidation)
-	if !isVote && !isOwner {
+	switch {
+	case commandImpact == impactImportEnd:
+		isVote = false
+	case len(object.approvers) > 0 && commandImpact != impactValidation:
+		isVote = false
+		if !run.proposal.approval.AddApprovers(run.membership, object.approvers, run.party.ID, commandImpact == impactDrop) {
+			return newAbort(proof.OutcomePermissionDenied, "alter by all of").withTable(object.subject)
+		}
+	case !isVote && !isOwner:
 		return newAbort(proof.OutcomePermissionDenied, "owner").withTable(object.subject)
 	}
 	// Which objects of a DROP need votes depends on the voter, but the proposal must not.
@@ -61,7 +75,7 @@ func (run *commandRun) authorizeObject(object ownedObject, commandImpact impact)
 		run.proposal.subject = cmp.Or(run.proposal.subject, object.subject)
 		run.proposal.versions = canon.AppendUvarint(canon.AppendUvarint(run.proposal.versions, object.subject), object.version)
 	}
-	run.proposal.needsQuorum = run.proposal.needsQuorum || isVote
+	run.proposal.approval.NeedsQuorum = run.proposal.approval.NeedsQuorum || isVote
 	return nil
 }
 
@@ -90,7 +104,7 @@ func (run *commandRun) authorizeTable(id table.ID, commandImpact impact) (*catal
 	run.changedTables = append(run.changedTables, id)
 	schema := current.Schema
 	requiresQuorum := commandImpact != impactValidation && (schema.Policy.QuorumControlled || schema.Policy.BindsOwner && commandImpact != impactPreserving)
-	if err := run.authorizeObject(ownedObject{schema.Owner, id, uint64(schema.Version), requiresQuorum}, commandImpact); err != nil {
+	if err := run.authorizeObject(ownedObject{schema.Owner, id, uint64(schema.Version), requiresQuorum, schema.Policy.Approvers}, commandImpact); err != nil {
 		return nil, err
 	}
 	// A command may copy the schema and then abort. Reading its row charges work in proportion.

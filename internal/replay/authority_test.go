@@ -18,11 +18,10 @@ import (
 // newLabelCheck returns the condition that the named input of the table "items" is the writer's name.
 func newLabelCheck(t *testing.T, inputName string) table.PolicyCheck {
 	schema := newItemSchema("items")
-	schema.Policy.Checks[table.WriteInsert].SQL = inputName
 	require.NoError(t, schema.Finalize())
-	inputs := schema.GetPolicyInputs()
+	inputs := schema.BuildPolicyInputs()
 	condition := expr.NewOperation(expr.OpEqual, expr.NewColumn(inputs, inputs.FindOrdinal(inputName)), expr.NewColumn(inputs, inputs.FindOrdinal(table.PartyInputName)))
-	return table.PolicyCheck{Expression: string(condition.AppendEncoding(nil, nil))}
+	return table.PolicyCheck{Expression: string(condition.AppendEncoding(nil, nil)), IsPrinted: true}
 }
 
 func TestPolicyChecksApplyToEveryKindOfWrite(t *testing.T) {
@@ -40,6 +39,10 @@ func TestPolicyChecksApplyToEveryKindOfWrite(t *testing.T) {
 	for _, edit := range []func(*table.Schema){
 		func(target *table.Schema) { target.Columns = target.Columns[:2] },
 		func(target *table.Schema) { target.Policy.Checks[table.WriteInsert] = table.PolicyCheck{SQL: "FALSE"} },
+		func(target *table.Schema) { target.Policy.Checks[table.WriteInsert] = oldLabel },
+		func(target *table.Schema) {
+			target.Policy.Checks[table.WriteInsert] = table.PolicyCheck{Expression: newLabel.Expression, SQL: "a misleading text"}
+		},
 	} {
 		require.Equal(t, proof.OutcomeInvalidSchemaChange, ledger.RunCommands(1, newAlter(t, schema, edit)).Code)
 	}

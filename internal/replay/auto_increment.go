@@ -86,7 +86,7 @@ func (executor *executor) takePendingCounter(job *catalog.Job) (catalog.CounterR
 
 // controlsTable reports whether party may make any change to the table alone.
 func controlsTable(party proof.PartyID, schema *table.Schema) bool {
-	return schema.Owner == party && !schema.Policy.QuorumControlled && !schema.Policy.BindsOwner
+	return schema.Owner == party && !schema.Policy.IsAlteredByVote() && !schema.Policy.BindsOwner
 }
 
 // chargeAutoIncrementShare aborts if the values [first, end) would overdraw the party's share.

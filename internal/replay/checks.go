@@ -19,13 +19,15 @@ type decodedCheck struct {
 // tableChecks are the enforced CHECK constraints and the policy checks of one schema.
 type tableChecks struct {
 	constraints []decodedCheck
-	policy      [table.WriteKindCount]*policy.Check
+	policy      [policy.CheckKindCount]*policy.Check
+	// plans is the only field that changes. Executors that share the checks must not use it.
+	plans tablePlans
 }
 
 // decodeChecks also validates the constraints that are not enforced.
 func decodeChecks(schema *table.Schema, rules format.Rules) (_ *tableChecks, err error) {
 	checks := new(tableChecks)
-	for kind := range table.WriteKindCount {
+	for kind := range policy.CheckKindCount {
 		checks.policy[kind], err = policy.DecodeCheck(schema, kind, rules)
 		if err != nil {
 			return nil, err
@@ -79,7 +81,7 @@ func countCheckBytes(schema *table.Schema) (byteCount int) {
 	for i := range schema.Policy.Checks {
 		byteCount += len(schema.Policy.Checks[i].Expression)
 	}
-	return byteCount
+	return byteCount + len(schema.Policy.Transaction.Expression) + len(schema.Policy.Import.Expression)
 }
 
 // checkRow checks the size of a new row and the CHECK constraints that its written columns can affect.

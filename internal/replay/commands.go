@@ -30,8 +30,11 @@ func (executor *executor) stageCommands(commands []txbody.Command) (affectedRows
 		if err := executor.validateForeignKeys(id, executor.catalog.GetSchema(id)); err != nil {
 			return 0, err
 		}
+		if err := executor.validatePolicyReads(executor.committedCatalog.GetSchema(id), executor.catalog.GetSchema(id)); err != nil {
+			return 0, err
+		}
 	}
-	if run.proposal.needsQuorum {
+	if run.proposal.approval.NeedsVotes() {
 		return executor.castVote(run.proposal, commands)
 	}
 	return run.affectedRows, nil

@@ -64,6 +64,7 @@ type executor struct {
 	entries                    entryList
 	uniqueKeys                 stagedUniqueKeys
 	prefixes                   prefixCache
+	finalChecks                finalChecks
 	evaluator                  expr.Evaluator
 	current, proposed, updated []table.Value
 	keyBuffer, rowBuffer       []byte
@@ -109,6 +110,7 @@ func (executor *executor) discardChanges() {
 	executor.changes.reset()
 	executor.entries.reset()
 	executor.prefixes.reset()
+	executor.finalChecks.reset()
 	executor.uniqueKeys = nil
 }
 

@@ -65,6 +65,7 @@ type prefixCache struct {
 	staged map[indexPrefix]valueCounts
 	// foundParents caches hasParentRow.
 	foundParents map[parentRow]bool
+	stagedRows   map[indexPrefix]stagedRowIndex
 }
 
 // valueCounts is a multiset. counts is nil if values is short enough for a linear search.
@@ -102,6 +103,7 @@ func (cache *prefixCache) reset() {
 	if len(cache.foundParents) > maxLinearChanges {
 		cache.foundParents = nil
 	}
+	cache.stagedRows = nil
 	clear(cache.staged)
 	clear(cache.foundParents)
 }
@@ -120,20 +122,28 @@ func (executor *executor) countStagedPrefixes(prefix indexPrefix) (valueCounts, 
 		return values, nil
 	}
 	start := len(cache.values)
+	if err := executor.forEachStagedPrefix(prefix, func(value, _ []byte) { cache.values = append(cache.values, value) }); err != nil {
+		return valueCounts{}, err
+	}
+	values := newValueCounts(cache.values[start:])
+	cache.putValues(prefix, values)
+	return values, nil
+}
+
+// forEachStagedPrefix calls visit with each staged new row of the prefix's table and its encodePrefix, unless that is nil.
+func (executor *executor) forEachStagedPrefix(prefix indexPrefix, visit func(value, row []byte)) error {
 	for i := range executor.changes.rows {
 		if change := &executor.changes.rows[i]; change.schema.ID == prefix.schema.ID {
 			value, err := executor.encodePrefix(prefix, change.newRow)
 			if err != nil {
-				return valueCounts{}, err
+				return err
 			}
 			if value != nil {
-				cache.values = append(cache.values, value)
+				visit(value, change.newRow)
 			}
 		}
 	}
-	values := newValueCounts(cache.values[start:])
-	cache.putValues(prefix, values)
-	return values, executor.chargeWork(len(executor.changes.rows))
+	return executor.chargeWork(len(executor.changes.rows))
 }
 
 // hasRows reports whether at least minCount rows have value as their prefix, once the staged changes apply.

@@ -14,15 +14,20 @@ func (executor *executor) checkPolicy(change *rowChange) error {
 	case change.oldRow == nil:
 		kind, rule = table.WriteInsert, "insert"
 	case policy.AppendOnly:
-		return newPolicyAbort(change, "append only")
+		return newPolicyAbort(change.schema, change.key, "append only")
 	case change.newRow == nil:
 		kind, rule = table.WriteDelete, "delete"
 	}
 	if !policy.GetPermission(kind).Allows(executor.party.ID) {
-		return newPolicyAbort(change, rule)
+		return newPolicyAbort(change.schema, change.key, rule)
+	}
+	if policy.UpdateColumns.Restricted {
+		if err := executor.checkUpdatedColumns(change); err != nil {
+			return err
+		}
 	}
 	if policy.Checks[kind].Expression != "" {
-		if err := executor.evaluatePolicyCheck(change, kind); err != nil {
+		if err := executor.evaluatePolicyCheck(change); err != nil {
 			return err
 		}
 	}
@@ -46,12 +51,12 @@ func checkOwner(change *rowChange, ordinal int, expected table.Value) error {
 			return err
 		}
 		if actual != expected {
-			return newPolicyAbort(change, "owner column")
+			return newPolicyAbort(change.schema, change.key, "owner column")
 		}
 	}
 	return nil
 }
 
-func newPolicyAbort(change *rowChange, rule string) error {
-	return newAbort(proof.OutcomePermissionDenied, rule).withRow(change.schema.ID, change.key)
+func newPolicyAbort(schema *table.Schema, key []byte, rule string) error {
+	return newAbort(proof.OutcomePermissionDenied, rule).withRow(schema.ID, key)
 }

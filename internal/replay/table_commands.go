@@ -64,6 +64,9 @@ func (run *commandRun) validateDefinition(current, target *table.Schema) error {
 	if _, err := decodeChecks(target, run.rules); err != nil {
 		return newSchemaAbort("a CHECK constraint is malformed or refers to an unknown column")
 	}
+	if run.rules.HasRulesAcrossRows() && hasNewCheckText(current, target) {
+		return newSchemaAbort("a new check of a policy may not store its text")
+	}
 	// A child row keeps its parent from being deleted, so not every party may add one.
 	for i := range target.ForeignKeys {
 		key := &target.ForeignKeys[i]

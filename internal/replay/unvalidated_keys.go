@@ -82,5 +82,8 @@ func (run *commandRun) installNamedSchema(schema *table.Schema, predecessor tabl
 	if err := run.installSchema(schema, predecessor); err != nil {
 		return err
 	}
-	return run.linkChildren(schema)
+	if err := run.linkChildren(schema); err != nil {
+		return err
+	}
+	return run.linkReaders(schema)
 }

@@ -38,6 +38,9 @@ func (executor *executor) stageWrites(body *txbody.Body) (affectedRows uint64, e
 			return 0, err
 		}
 	}
+	if err := executor.runFinalChecks(); err != nil {
+		return 0, err
+	}
 	return affectedRows, executor.maintainJobs()
 }
 
@@ -86,6 +89,9 @@ func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write
 	}
 	if err != nil || effect == txbody.EffectNotMatched {
 		return effect, err
+	}
+	if schema.HasPolicySections() {
+		executor.finalChecks.addWrite(&change)
 	}
 	executor.changes.stageChange(schema, key, currentRow, change.newRow, change.columns).table = written
 	return effect, executor.indexUniqueKeys(&change)

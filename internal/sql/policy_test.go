@@ -13,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -86,7 +87,8 @@ func TestPolicyChecksRestrictEveryKindOfWrite(t *testing.T) {
 		{1, "ALTER TABLE deals MODIFY state VARCHAR(10)", succeeds},
 		{3, "UPDATE deals SET total = 1", isDenied},
 		{3, "DELETE FROM deals", isDenied},
-		{3, "UPDATE deals SET state = 'open', reference = 7", succeeds},
+		{3, "UPDATE deals SET state = 'open', reference = 7", isDenied},
+		{3, "UPDATE deals SET state = 'open'", succeeds},
 		{3, "DELETE FROM deals", succeeds},
 
 		{1, "ALTER TABLE deals SET POLICY (UPDATE CHECK (total > 0))", sqlerror.CodeUnknownColumn},
@@ -98,9 +100,40 @@ func TestPolicyChecksRestrictEveryKindOfWrite(t *testing.T) {
 	require.Contains(t, sqltest.QueryText(t, connections[2], "SELECT policy FROM ledger.policies"), "NEW.total = OLD.total")
 }
 
+func newVersion3Network(t *testing.T) *sqltest.Network {
+	genesis := prooftest.NewGenesis(3, 1, 3)
+	prooftest.SetFormatVersion(genesis, 3)
+	return sqltest.NewNetworkFromGenesis(t, genesis)
+}
+
+func TestCheckOfVersion3SurvivesTheActivation(t *testing.T) {
+	const check = "UPDATE CHECK (NEW.amount >= OLD.amount)"
+	network := newVersion3Network(t)
+	connections := connectNetwork(network)
+	connections.runStatements(t, []partyStatement{
+		{1, "CREATE TABLE deals (id INT PRIMARY KEY, amount INT) POLICY (" + check + ")", succeeds},
+		{1, "CREATE TABLE t (id INT PRIMARY KEY) POLICY (INSERT CHECK (EXISTS (SELECT 1 FROM deals WHERE id = NEW.id)))", sqlerror.CodeNotSupported},
+		{1, "CREATE TABLE t (id INT PRIMARY KEY) POLICY (UPDATE COLUMNS ())", sqlerror.CodeNotSupported},
+		{1, "CREATE TABLE t (id INT PRIMARY KEY) POLICY (TRANSACTION CHECK (SUM(NEW.id) = 0))", sqlerror.CodeNotSupported},
+		{2, "INSERT INTO deals VALUES (1, 5)", succeeds},
+	})
+	network.Replay.ActivateFormat(4)
+	connections.runStatements(t, []partyStatement{
+		{1, "ALTER TABLE deals MODIFY amount BIGINT, ADD penalty INT", succeeds},
+		{2, "UPDATE deals SET amount = 4", isDenied},
+		{2, "UPDATE deals SET penalty = 0", isDenied},
+		{1, "ALTER TABLE deals SET POLICY (" + check + ")", isVote},
+		{2, "ALTER TABLE deals SET POLICY (" + check + ")", succeeds},
+		{2, "UPDATE deals SET penalty = 0", succeeds},
+		{1, "ALTER TABLE deals RENAME COLUMN amount TO total", isVote},
+		{2, "ALTER TABLE deals RENAME COLUMN amount TO total", succeeds},
+		{2, "UPDATE deals SET total = 4", isDenied},
+	})
+	require.True(t, network.Replay.Store.Snapshot().Catalog().FindSchema("trade", "deals").Policy.Checks[table.WriteUpdate].IsPrinted)
+}
+
 func TestPolicyCheckWithMisleadingTextIsListed(t *testing.T) {
-	network := sqltest.NewNetwork(t, nil)
-	node := network.StartNode(1, nil)
+	node := newVersion3Network(t).StartNode(1, nil)
 	db := node.OpenDB("")
 	const query = "SELECT constraint_name, check_clause FROM ledger.suspect_checks"
 	sqltest.ExecuteAll(t, db, "CREATE TABLE deals (id INT PRIMARY KEY, amount INT) POLICY (UPDATE CHECK (NEW.amount > 0), ALTER BY OWNER)")
@@ -126,7 +159,7 @@ func TestBoundOwnerNeedsAQuorumForReferentialActions(t *testing.T) {
 		{1, "ALTER TABLE claims DROP FOREIGN KEY restricting, ADD CONSTRAINT restricting" + foreignKey, isVote},
 		{1, "ALTER TABLE claims ADD" + foreignKey + "ON UPDATE SET NULL", isVote},
 		{1, "ALTER TABLE claims ADD FOREIGN KEY (id) REFERENCES contracts (id) ON DELETE CASCADE", isVote},
-		{1, "ALTER TABLE claims ADD FOREIGN KEY (id) REFERENCES contracts (id)", succeeds},
+		{1, "ALTER TABLE claims ADD FOREIGN KEY (id) REFERENCES contracts (id)", isVote},
 		{2, "DELETE FROM contracts", sqlerror.CodeRowIsReferenced},
 	})
 }
@@ -146,9 +179,12 @@ func TestDumpedTableKeepsInheritedRestrictionsInAnotherDatabase(t *testing.T) {
 }
 
 func TestPrintedPolicyStillBindsTheOwner(t *testing.T) {
-	network := sqltest.NewNetwork(t, nil)
-	db := network.StartNode(1, nil).OpenDB("")
-	sqltest.ExecuteAll(t, db, "CREATE TABLE events (id INT PRIMARY KEY) POLICY (INSERT BY ALL, APPEND ONLY)", "ALTER TABLE events SET POLICY (INSERT BY OWNER, APPEND ONLY)")
+	const narrowing = "ALTER TABLE events SET POLICY (INSERT BY OWNER, APPEND ONLY)"
+	connections := connectParties(t)
+	connections.runStatements(t, []partyStatement{
+		{1, "CREATE TABLE events (id INT PRIMARY KEY) POLICY (INSERT BY ALL, APPEND ONLY)", succeeds}, {1, narrowing, isVote}, {2, narrowing, succeeds},
+	})
+	db := connections[1]
 	var name, definition string
 	require.NoError(t, db.QueryRow("SHOW CREATE TABLE events").Scan(&name, &definition))
 	sqltest.ExecuteAll(t, db, strings.Replace(definition, "`events`", "`reloaded`", 1), "INSERT INTO reloaded VALUES (1)")

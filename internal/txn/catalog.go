@@ -7,10 +7,8 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
-	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
-	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -81,22 +79,11 @@ func (transaction *Transaction) AddCommand(command txbody.Command) error {
 		if err := catalog.CheckConversions(transaction.Rules(), current, alter.Schema); err != nil {
 			return err
 		}
-		if err := checkReferentialActions(transaction.Rules(), current, alter.Schema); err != nil {
-			return err
-		}
 	}
 	if err := transaction.readCommandObjects(command); err != nil {
 		return err
 	}
 	transaction.commands = append(transaction.commands, command)
-	return nil
-}
-
-// checkReferentialActions refuses a change for which a bound owner needs a quorum, if replay under rules would not ask for one.
-func checkReferentialActions(rules format.Rules, current, target *table.Schema) error {
-	if current.Policy.BindsOwner && policy.KeepsProtection(rules, current, target) && !policy.KeepsProtection(format.Rules{}, current, target) {
-		return rules.RequireVersion(3, "adding CASCADE or SET NULL, or reordering foreign keys, under a policy that binds the owner")
-	}
 	return nil
 }
 
@@ -136,8 +123,15 @@ func (transaction *Transaction) readDatabase(name string) (err error) {
 	return err
 }
 
-// readParentTables records a read of the parents of the foreign keys that target adds.
+// readParentTables records a read of the parents of the foreign keys that target adds, and of the tables that its policy reads.
 func (transaction *Transaction) readParentTables(target *table.Schema) error {
+	for _, source := range target.Policy.Sources {
+		if schema := transaction.Catalog().FindSchema(source.Database, source.Table); schema != nil {
+			if err := transaction.ReadSchema(schema); err != nil {
+				return err
+			}
+		}
+	}
 	current := transaction.Catalog().GetSchema(target.ID)
 	for _, key := range target.ForeignKeys {
 		if current != nil && slices.ContainsFunc(current.ForeignKeys, func(existing table.ForeignKey) bool { return reflect.DeepEqual(existing, key) }) {

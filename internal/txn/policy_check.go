@@ -14,21 +14,34 @@ func (transaction *Transaction) violatesPolicyCheck(schema *table.Schema, oldRow
 	if transaction.options.IsAutocommit || transaction.options.PartyName == "" || effect == txbody.EffectNotMatched {
 		return false
 	}
-	kind := table.WriteUpdate
+	kind := policy.UpdateCheck
 	if oldRow == nil {
-		kind = table.WriteInsert
+		kind = policy.InsertCheck
 	} else if newRow == nil {
-		kind = table.WriteDelete
+		kind = policy.DeleteCheck
 	}
-	check, err := policy.DecodeCheck(schema, kind, transaction.Rules())
-	if check == nil {
+	check, err := transaction.GetPolicyCheck(schema, kind)
+	if err != nil || check == nil && !schema.Policy.UpdateColumns.Restricted {
 		return err != nil
 	}
-	inputs := make(policy.Inputs, len(schema.GetPolicyInputs().Columns))
-	if oldRow != nil && schema.DecodeColumns(inputs.GetOldRow(), oldRow, check.Columns) != nil ||
-		newRow != nil && schema.DecodeColumns(inputs.GetNewRow(), newRow, check.Columns) != nil {
+	inputs := make(policy.Inputs, 2*len(schema.Columns)+1)
+	if inputs.DecodeRows(schema, oldRow, newRow, table.AllColumns) != nil ||
+		kind == policy.UpdateCheck && policy.FindFrozenColumn(schema, inputs.GetOldRow(), inputs.GetNewRow(), table.AllColumns) != nil {
 		return true
+	} else if check == nil {
+		return false
 	}
-	isAllowed, err := check.AllowsWrite(&expr.Evaluator{Rules: transaction.Rules()}, inputs, transaction.options.PartyName)
-	return !isAllowed || err != nil
+	inputs.SetParty(transaction.options.PartyName)
+	violation, err := check.FindViolation(&expr.Evaluator{Rules: transaction.Rules()}, inputs)
+	return violation != nil || err != nil
+}
+
+// GetPolicyCheck returns the decoded check of a table's policy, or nil if it has none of that kind.
+func (transaction *Transaction) GetPolicyCheck(schema *table.Schema, kind policy.CheckKind) (*policy.Check, error) {
+	if kind.GetStored(&schema.Policy).Expression == "" {
+		return nil, nil
+	} else if stored := transaction.Catalog().GetTable(schema.ID); stored != nil && stored.Schema == schema {
+		return stored.GetPolicyCheck(kind)
+	}
+	return policy.DecodeCheck(schema, kind, transaction.Rules())
 }

@@ -326,7 +326,7 @@ func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
 		if write.previous == nil {
 			undoneBaseBytes += len(write.row.base)
 		}
-		if len(write.table.schema.Checks) > 0 {
+		if schema := write.table.schema; len(schema.Checks) > 0 || schema.Policy.HasChecks() || schema.Policy.UpdateColumns.Restricted {
 			write.inputColumns = table.AllColumns
 		}
 		transaction.recordRead(write.table, write.row, write.previous, write.inputColumns)

@@ -60,6 +60,18 @@ func (evaluator *Evaluator) evaluateArithmetic(node *Node) table.Value {
 	return result
 }
 
+// AddToSum returns the decimal sum of two exact numbers. It counts as work, but is no evaluation.
+func (evaluator *Evaluator) AddToSum(sum, number table.Value) (table.Value, error) {
+	if !number.IsExactNumber() {
+		return table.Value{}, fmt.Errorf("%w: SUM cannot take %v", ErrType, number)
+	}
+	if result, isSmall := applySmallArithmetic(OpAdd, sum.ToDecimal(), number.ToDecimal()); isSmall {
+		return result, nil
+	}
+	evaluator.Work += workPerBigNumber
+	return ApplyArithmetic(OpAdd, sum.ToDecimal(), number.ToDecimal())
+}
+
 // Negate returns the negation of an integer or a decimal. That of an integer is signed.
 func Negate(number table.Value) (table.Value, error) {
 	negated := addDecimals(OpSubtract, table.NewDecimal(0, 0), number.ToDecimal())

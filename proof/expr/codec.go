@@ -9,8 +9,8 @@ import (
 )
 
 // An encoded expression is its format version and then its nodes in prefix order. A node is the operator
-// byte; a value for OpConstant, a column ID for OpColumn and OpProposed, a slot byte for OpLookup, or a
-// collation byte for OpEqual to OpLike; the operand count if the operator is variadic; and the operands.
+// byte; a value for OpConstant, a column ID for OpColumn and OpProposed, a slot, unit, source or
+// collation byte for the operators that have one; the operand count if the operator is variadic; and the operands.
 const (
 	// MaxEncodedLength and MaxDepth limit what Decode accepts.
 	MaxEncodedLength = 1 << 16
@@ -30,14 +30,14 @@ func (node *Node) appendNode(buffer []byte, parameters []table.Value) []byte {
 		return parameters[node.Slot].AppendEncoding(append(buffer, byte(OpConstant)))
 	case OpConstant:
 		return node.Value.AppendEncoding(append(buffer, byte(OpConstant)))
-	case OpLookup:
-		return append(buffer, byte(OpLookup), byte(node.Slot))
 	case OpColumn, OpProposed:
 		return canon.AppendUvarint(append(buffer, byte(node.Operator)), node.Column.ID)
 	}
 	buffer = append(buffer, byte(node.Operator))
 	if node.Operator.hasCollation() {
 		buffer = append(buffer, byte(node.Collation))
+	} else if node.Operator.hasSlotByte() {
+		buffer = append(buffer, byte(node.Slot))
 	}
 	if minCount, maxCount := node.Operator.getOperandRange(); minCount != maxCount {
 		buffer = canon.AppendCount(buffer, len(node.Operands))
@@ -58,7 +58,9 @@ func Decode(encoded []byte, schema *table.Schema) (*Node, error) {
 type Decoder struct {
 	// Rules limits the accepted format versions.
 	Rules format.Rules
-	nodes []Node
+	// isPolicy accepts the operators from OpLedgerTime on.
+	isPolicy bool
+	nodes    []Node
 }
 
 // Decode is like the function Decode, but its result is valid only until the next call.
@@ -94,7 +96,7 @@ func (decoder *Decoder) allocateNodes(count int) []Node {
 func (decoder *Decoder) readNode(reader *canon.Reader, schema *table.Schema, node *Node, depth int) {
 	*node = Node{Operator: Operator(reader.ReadUint8())}
 	switch {
-	case node.Operator < OpConstant || node.Operator >= OpParameter:
+	case node.Operator < OpConstant || node.Operator >= OpParameter || node.Operator >= OpLedgerTime && !decoder.isPolicy:
 		reader.Failf("unknown operator %d", node.Operator)
 	case depth > MaxDepth:
 		reader.Failf("nesting exceeds %d levels", MaxDepth)
@@ -109,8 +111,11 @@ func (decoder *Decoder) readNode(reader *canon.Reader, schema *table.Schema, nod
 		if node.Column == nil {
 			reader.Failf("table %s has no column with ID %d", schema.QualifiedName(), id)
 		}
-	case node.Operator == OpLookup:
+	case node.Operator.hasSlotByte():
 		node.Slot = int(reader.ReadUint8())
+		if node.Operator.hasUnit() && Unit(node.Slot) >= unitCount {
+			reader.Failf("unknown time unit %d", node.Slot)
+		}
 	case node.Operator.hasCollation():
 		node.Collation = table.ReadCollation(reader)
 	}

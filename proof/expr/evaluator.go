@@ -13,6 +13,8 @@ var (
 	ErrOverflow = errors.New("arithmetic overflow")
 	// ErrType reports operands of the wrong kind. A compiled SQL expression never causes it.
 	ErrType = errors.New("operand has the wrong type")
+	// ErrNoEnvironment reports a node that needs Evaluator.Environment.
+	ErrNoEnvironment = errors.New("expression needs the state at its ledger position")
 	// ErrWorkLimit reports an evaluation that needs more than MaxWork units.
 	ErrWorkLimit = errors.New("expression exceeds the work limit")
 )
@@ -33,6 +35,8 @@ const (
 // safe for concurrent use. Results may alias the inputs and the encoded expression.
 type Evaluator struct {
 	Row, Proposed, LookupValues, Parameters []table.Value
+	// Environment evaluates OpLedgerTime, subqueries and totals. It may be nil.
+	Environment Environment
 	// Rules selects the accepted format versions and the work constants.
 	Rules format.Rules
 	// Work accumulates the cost of all evaluations. It is deterministic, so replay can charge it to a transaction.
@@ -44,6 +48,18 @@ type Evaluator struct {
 	// err is the first error of the current evaluation. Once it is set every node yields NULL.
 	err     error
 	decoder Decoder
+}
+
+// Environment evaluates the nodes that read more than the inputs of an Evaluator.
+type Environment interface {
+	// EvaluateNode may call Evaluator.EvaluateOperand.
+	EvaluateNode(node *Node) (table.Value, error)
+}
+
+// EvaluateOperand is Evaluate within the current evaluation and its work limit.
+func (evaluator *Evaluator) EvaluateOperand(node *Node) (table.Value, error) {
+	value := evaluator.evaluateNode(node)
+	return value, evaluator.err
 }
 
 // Evaluate returns the value of an expression.
@@ -143,8 +159,27 @@ func (evaluator *Evaluator) evaluateNode(node *Node) table.Value {
 			}
 		}
 		return table.Value{}
+	case OpNumberText, OpHex, OpUnhex, OpSHA2, OpUpper, OpLower, OpLeft, OpRight, OpSubstring:
+		return evaluator.evaluateTextFunction(node)
+	case OpDate, OpDateDifference, OpAddInterval, OpTimeDifference, OpExtract:
+		return evaluator.evaluateDateFunction(node)
+	case OpLedgerTime, OpExists, OpSelect, OpCount, OpSum, OpMin, OpMax, OpTotal, OpTotalCount:
+		if evaluator.Environment == nil {
+			return evaluator.recordError(ErrNoEnvironment)
+		}
+		value, err := evaluator.Environment.EvaluateNode(node)
+		if err != nil {
+			return evaluator.recordError(err)
+		}
+		return value
 	}
 	return evaluator.evaluateStringOperation(node)
+}
+
+// CompareOperands orders two values that are not NULL under the collation of node, within the current evaluation.
+func (evaluator *Evaluator) CompareOperands(node *Node, left, right table.Value) (int, error) {
+	order := evaluator.compareValues(node, left, right)
+	return order, evaluator.err
 }
 
 // compareValues orders two values that are not NULL. It returns 0 after an error.

@@ -53,6 +53,35 @@ const (
 	// OpLookup reads Evaluator.LookupValues, which hold columns of other rows.
 	OpLookup
 
+	// The operators from here on need format version 4, and are valid only in a policy.
+
+	OpLedgerTime
+	OpNumberText     // the decimal digits of an exact number
+	OpHex            // in upper case
+	OpUnhex          // NULL for a character that is no hexadecimal digit
+	OpSHA2           // (text, bit count); in lower case; NULL unless the count is 0, 224, 256, 384 or 512
+	OpUpper          // of ASCII letters
+	OpLower          // of ASCII letters
+	OpLeft           // (text, length); this and the next two count bytes under the binary collation, otherwise characters
+	OpRight          // (text, length)
+	OpSubstring      // (text, position from 1, length); a negative position counts from the end
+	OpDate           // drops the time of day
+	OpDateDifference // the days from the date of the second operand to that of the first
+	OpAddInterval    // (datetime, count of the Unit in Slot); NULL outside the years 1 to 9999
+	OpTimeDifference // the whole Units from the first operand to the second
+	OpExtract        // the field for the Unit in Slot
+	// A subquery reads the rows of the table.PolicySource in Slot for which its first operand is true. There and in
+	// its second operand, OpLookup reads the columns of those rows.
+	OpExists
+	OpSelect // NULL without a row
+	OpCount
+	OpSum // NULL without a value, like the next two
+	OpMin
+	OpMax
+	// OpTotal and OpTotalCount aggregate their operand over the old or the new rows of a transaction. They are never NULL.
+	OpTotal
+	OpTotalCount
+
 	// OpParameter reads Evaluator.Parameters. It exists only in memory: encoding substitutes its value.
 	OpParameter
 )
@@ -62,11 +91,12 @@ const unboundedOperands = MaxEncodedLength
 // getOperandRange returns the fewest and most operands that the operator takes.
 func (operator Operator) getOperandRange() (minCount, maxCount int) {
 	switch operator {
-	case OpConstant, OpColumn, OpProposed, OpLookup, OpParameter:
+	case OpConstant, OpColumn, OpProposed, OpLookup, OpLedgerTime, OpParameter:
 		return 0, 0
-	case OpMemberName, OpNegate, OpAbsolute, OpNot, OpIsNull, OpByteLength, OpCharacterLength, OpTrim, OpIsValidJSON:
+	case OpMemberName, OpNegate, OpAbsolute, OpNot, OpIsNull, OpByteLength, OpCharacterLength, OpTrim, OpIsValidJSON,
+		OpNumberText, OpHex, OpUnhex, OpUpper, OpLower, OpDate, OpExtract, OpExists, OpTotal, OpTotalCount:
 		return 1, 1
-	case OpCastDecimal:
+	case OpCastDecimal, OpSubstring:
 		return 3, 3
 	case OpCoalesce, OpConcat:
 		return 1, unboundedOperands
@@ -78,7 +108,21 @@ func (operator Operator) getOperandRange() (minCount, maxCount int) {
 	return 2, 2
 }
 
-func (operator Operator) hasCollation() bool { return operator >= OpEqual && operator <= OpLike }
+func (operator Operator) hasCollation() bool {
+	return operator >= OpEqual && operator <= OpLike || operator >= OpLeft && operator <= OpSubstring
+}
+
+func (operator Operator) hasUnit() bool { return operator >= OpAddInterval && operator <= OpExtract }
+
+func (operator Operator) hasSlotByte() bool {
+	return operator == OpLookup || operator.hasUnit() || operator.IsSubquery()
+}
+
+// IsSubquery reports whether the operator is one of OpExists to OpMax.
+func (operator Operator) IsSubquery() bool { return operator >= OpExists && operator <= OpMax }
+
+// IsTotal reports whether the operator is OpTotal or OpTotalCount.
+func (operator Operator) IsTotal() bool { return operator == OpTotal || operator == OpTotalCount }
 
 // Node is an expression tree. It is immutable once built.
 type Node struct {
@@ -86,7 +130,7 @@ type Node struct {
 	// Collation orders the string operands of OpEqual to OpLike.
 	Collation table.Collation
 	// Slot indexes Evaluator.Row for OpColumn, Evaluator.Proposed for OpProposed, Evaluator.LookupValues
-	// for OpLookup and Evaluator.Parameters for OpParameter.
+	// for OpLookup and Evaluator.Parameters for OpParameter. It is also the Unit or the source of an operator that has one.
 	Slot int
 	// Column describes the column of OpColumn and OpProposed.
 	Column   *table.Column

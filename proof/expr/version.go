@@ -1,13 +1,20 @@
 package expr
 
-// lastVersion1Operator is the highest operator that format version 1 accepts.
-const lastVersion1Operator = OpIsValidJSON
+// policyOperatorVersion is the format version of the operators from OpLedgerTime on.
+const policyOperatorVersion = 4
+
+// HasPolicyOperators reports whether an encoded expression has an operator from OpLedgerTime on.
+func HasPolicyOperators(encoded string) bool {
+	return encoded != "" && encoded[0] >= policyOperatorVersion
+}
 
 // GetFormatVersion returns the lowest format version that has all operators and collations of the expression.
 func (node *Node) GetFormatVersion() uint32 {
 	version := uint32(1)
 	switch {
-	case node.Operator > lastVersion1Operator && node.Operator != OpParameter:
+	case node.Operator >= OpLedgerTime && node.Operator != OpParameter:
+		return policyOperatorVersion
+	case node.Operator == OpLookup:
 		return 2
 	case node.Operator.hasCollation():
 		version = node.Collation.GetFormatVersion()

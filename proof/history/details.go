@@ -7,6 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/display"
+	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -39,10 +40,18 @@ func (change *Change) ListDetails(parties proof.PartyNames) (details []string) {
 	return details
 }
 
+// conditionPrinter quotes every name that could pass for a literal.
+var conditionPrinter = expr.Printer{QuoteIdentifier: func(name string) string {
+	if name[0] <= '9' || slices.Contains([]string{"null", "true", "false"}, table.FoldName(name)) {
+		return display.Quote(name)
+	}
+	return display.QuoteName(name)
+}}
+
 // DescribePolicy returns the policy in the syntax of the POLICY clause.
 func DescribePolicy(schema *table.Schema, parties proof.PartyNames) string {
 	formatter := table.PolicyFormatter{
-		QuoteIdentifier: display.QuoteName, FormatCondition: display.Quote,
+		QuoteIdentifier: display.QuoteName, FormatCondition: display.Quote, PrintCondition: conditionPrinter.PrintCondition,
 		QuoteParty: func(id table.PartyID) string { return "'" + parties.GetName(id) + "'" },
 	}
 	policy := formatter.FormatRules(schema, table.Policy{})
@@ -111,7 +120,7 @@ func listParts(schema *table.Schema, parties proof.PartyNames) []part {
 	if schema.Comment != "" {
 		parts = append(parts, part{kind: "comment", text: display.Quote(schema.Comment)})
 	}
-	policy := part{kind: "policy", text: "(" + DescribePolicy(schema, parties) + ")", content: fmt.Sprintf("%d %q", schema.Policy.OwnerColumn, schema.Policy.Checks)}
+	policy := part{kind: "policy", text: "(" + DescribePolicy(schema, parties) + ")", content: fmt.Sprintf("%d %#v", schema.Policy.OwnerColumn, schema.Policy.Checks)}
 	return append(parts, part{kind: "default collation", text: schema.Collation.String()}, policy)
 }
 

@@ -78,6 +78,8 @@ func (kind WriteKind) String() string { return [...]string{"INSERT", "UPDATE", "
 type PolicyCheck struct {
 	// Expression is an encoded expression over Schema.GetPolicyInputs. SQL is the text that it was compiled from.
 	Expression, SQL string
+	// IsPrinted marks a check of format version 4. It stores no SQL, so its text cannot differ from what replay evaluates.
+	IsPrinted bool
 }
 
 // Policy restricts writes to a table. Replay enforces it. The zero value lets every party write every row.
@@ -91,13 +93,23 @@ type Policy struct {
 	// QuorumControlled requires a quorum of parties, instead of Schema.Owner, to alter or drop the table.
 	QuorumControlled bool
 
-	// The remaining fields need format version 2.
+	// These fields need format version 2.
 
 	// BindsOwner requires a quorum for the changes that remove or rewrite stored values or loosen a rule.
 	BindsOwner bool
 	// References names the parties whose tables may have a foreign key to this one. nil is the owner alone.
 	References *Permission
 	Checks     [WriteKindCount]PolicyCheck
+
+	// The remaining fields need format version 4.
+
+	Transaction TransactionCheck
+	// Sources are the tables that the subqueries of all checks read.
+	Sources       []PolicySource
+	UpdateColumns ColumnPermission
+	// Approvers, unless empty, must all vote for each schema change, and the owner has no right of its own. They are in ascending order.
+	Approvers []PartyID
+	Import    ImportGrant
 }
 
 // GetPermission returns the field for one kind of write.
@@ -113,8 +125,15 @@ func (policy *Policy) GetWriters(kind WriteKind) Permission {
 	return *policy.GetPermission(kind)
 }
 
-// HasChecks reports whether any kind of write has a condition.
-func (policy *Policy) HasChecks() bool { return policy.Checks != [WriteKindCount]PolicyCheck{} }
+// HasChecks reports whether the policy has any condition.
+func (policy *Policy) HasChecks() bool {
+	return policy.Checks != [WriteKindCount]PolicyCheck{} || policy.Transaction.Expression != "" || policy.Import.Expression != ""
+}
+
+// IsAlteredByVote reports whether every schema change needs the votes of a quorum or of the approvers.
+func (policy *Policy) IsAlteredByVote() bool {
+	return policy.QuorumControlled || len(policy.Approvers) > 0
+}
 
 // GetReferrers returns the parties whose tables may have a foreign key to this one.
 func (schema *Schema) GetReferrers() Permission {
@@ -127,7 +146,7 @@ func (schema *Schema) GetReferrers() Permission {
 // RestrictsOwner reports whether the policy keeps the owner from changing some rows.
 func (schema *Schema) RestrictsOwner() bool {
 	policy := &schema.Policy
-	return policy.OwnerColumn != 0 || policy.HasChecks() ||
+	return policy.OwnerColumn != 0 || policy.HasChecks() || policy.UpdateColumns.Restricted ||
 		!policy.GetWriters(WriteUpdate).Allows(schema.Owner) || !policy.GetWriters(WriteDelete).Allows(schema.Owner)
 }
 
@@ -145,18 +164,27 @@ func (policy Policy) clone() Policy {
 	if references := policy.References; references != nil {
 		policy.References = &Permission{references.Restricted, slices.Clone(references.Parties)}
 	}
+	policy.Transaction.GroupBy, policy.UpdateColumns.Columns = slices.Clone(policy.Transaction.GroupBy), slices.Clone(policy.UpdateColumns.Columns)
+	policy.Approvers, policy.Sources = slices.Clone(policy.Approvers), slices.Clone(policy.Sources)
+	for position := range policy.Sources {
+		policy.Sources[position].Columns = slices.Clone(policy.Sources[position].Columns)
+	}
 	return policy
 }
 
 func (policy *Policy) getFormatVersion() uint32 {
-	if policy.BindsOwner || policy.References != nil || policy.HasChecks() {
+	switch {
+	case policy.countSections() > 0:
+		return 4
+	case policy.BindsOwner || policy.References != nil || policy.HasChecks():
 		return 2
 	}
 	return 1
 }
 
-// The last byte of a version 1 policy is QuorumControlled. With this bit, the fields of version 2 follow it.
-const extendedPolicyFlag = 2
+// The last byte of a version 1 policy is QuorumControlled. With extendedPolicyFlag the fields of version 2 follow
+// it, and with policySectionsFlag those of version 4 as well.
+const extendedPolicyFlag, policySectionsFlag = 2, 4
 
 func (policy *Policy) appendEncoding(buffer []byte) []byte {
 	for kind := range WriteKindCount {
@@ -164,18 +192,26 @@ func (policy *Policy) appendEncoding(buffer []byte) []byte {
 	}
 	buffer = canon.AppendUvarint(buffer, policy.OwnerColumn)
 	buffer = canon.AppendBool(canon.AppendBool(buffer, policy.AppendOnly), policy.QuorumControlled)
-	if policy.getFormatVersion() == 1 {
+	version, flagsOffset := policy.getFormatVersion(), len(buffer)-1
+	if version == 1 {
 		return buffer
 	}
-	buffer[len(buffer)-1] |= extendedPolicyFlag
+	buffer[flagsOffset] |= extendedPolicyFlag
 	buffer = canon.AppendBool(canon.AppendBool(buffer, policy.BindsOwner), policy.References != nil)
 	if policy.References != nil {
 		buffer = policy.References.AppendEncoding(buffer)
 	}
 	for _, check := range policy.Checks {
+		if check.IsPrinted {
+			check = PolicyCheck{}
+		}
 		buffer = canon.AppendString(canon.AppendString(buffer, check.Expression), check.SQL)
 	}
-	return buffer
+	if version == 2 {
+		return buffer
+	}
+	buffer[flagsOffset] |= policySectionsFlag
+	return policy.appendSections(buffer)
 }
 
 // readPolicy leaves it to DecodeSchema to reject an encoding that is not canonical.
@@ -195,6 +231,9 @@ func readPolicy(reader *canon.Reader) (policy Policy) {
 	}
 	for kind := range policy.Checks {
 		policy.Checks[kind] = PolicyCheck{Expression: reader.ReadString(), SQL: reader.ReadString()}
+	}
+	if flags&policySectionsFlag != 0 {
+		policy.readSections(reader)
 	}
 	return policy
 }
@@ -218,9 +257,9 @@ func (schema *Schema) finalizePolicy() error {
 			return newSchemaError("owner column %q must be CHAR or VARCHAR and NOT NULL", column.Name)
 		}
 	}
-	schema.policyInputs = nil
+	schema.policyInputs, schema.hasPolicySections = nil, policy.countSections() > 0
 	if policy.HasChecks() {
-		schema.policyInputs = schema.buildPolicyInputs()
+		schema.policyInputs = schema.BuildPolicyInputs()
 	}
-	return nil
+	return schema.validatePolicySections()
 }

@@ -17,7 +17,8 @@ const (
 // or miss a change of a value that must stay the same.
 func (schema *Schema) GetPolicyInputs() *Schema { return schema.policyInputs }
 
-func (schema *Schema) buildPolicyInputs() *Schema {
+// BuildPolicyInputs returns what GetPolicyInputs would return if the policy had a check.
+func (schema *Schema) BuildPolicyInputs() *Schema {
 	inputs := &Schema{Database: schema.Database, Name: schema.Name, Columns: make([]Column, 0, 2*len(schema.Columns)+1)}
 	for offset, prefix := range []string{OldInputPrefix, NewInputPrefix} {
 		for _, column := range schema.Columns {

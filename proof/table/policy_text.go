@@ -9,6 +9,8 @@ type PolicyFormatter struct {
 	QuoteParty func(PartyID) string
 	// FormatCondition makes the untrusted text of a check safe to print.
 	FormatCondition func(string) string
+	// PrintCondition returns the text of an encoded condition of the schema's policy.
+	PrintCondition func(schema *Schema, encoded string) string
 }
 
 // FormatRules returns the rules of the table's policy, except the permissions that equal those of defaults.
@@ -16,7 +18,9 @@ func (formatter PolicyFormatter) FormatRules(schema *Schema, defaults Policy) st
 	policy := &schema.Policy
 	var rules []string
 	for kind := range WriteKindCount {
-		if writers := policy.GetWriters(kind); !writers.Equal(defaults.GetWriters(kind)) && (kind == WriteInsert || !policy.AppendOnly) {
+		// UPDATE COLUMNS changes the default of DELETE BY.
+		isDefault := policy.GetWriters(kind).Equal(defaults.GetWriters(kind)) && (kind != WriteDelete || !policy.UpdateColumns.Restricted)
+		if writers := policy.GetWriters(kind); !isDefault && (kind == WriteInsert || !policy.AppendOnly) {
 			rules = append(rules, kind.String()+" BY "+formatter.FormatPermission(writers))
 		}
 	}
@@ -26,20 +30,65 @@ func (formatter PolicyFormatter) FormatRules(schema *Schema, defaults Policy) st
 	if policy.OwnerColumn != 0 {
 		rules = append(rules, "OWNER COLUMN "+formatter.QuoteIdentifier(schema.GetColumn(policy.OwnerColumn).Name))
 	}
-	for kind, check := range policy.Checks {
-		if check.Expression != "" {
-			rules = append(rules, WriteKind(kind).String()+" CHECK ("+formatter.FormatCondition(check.SQL)+")")
-		}
+	if policy.UpdateColumns.Restricted {
+		rules = append(rules, "UPDATE COLUMNS ("+formatter.formatColumns(schema, policy.UpdateColumns.Columns)+")")
 	}
+	rules = append(rules, formatter.listChecks(schema)...)
 	if policy.References != nil {
 		rules = append(rules, "REFERENCES BY "+formatter.FormatPermission(*policy.References))
 	}
-	if policy.QuorumControlled {
+	switch approvers := formatter.FormatPermission(RestrictTo(policy.Approvers...)); {
+	case policy.QuorumControlled, len(policy.Approvers) > 0 && approvers == "NONE": // A quorum acts for the approvers that have left.
 		rules = append(rules, "ALTER BY QUORUM")
-	} else if !policy.BindsOwner && schema.ProtectsOtherParties() {
+	case len(policy.Approvers) > 0:
+		rules = append(rules, "ALTER BY ALL OF "+approvers)
+	case !policy.BindsOwner && schema.ProtectsOtherParties():
 		rules = append(rules, "ALTER BY OWNER")
 	}
+	if grant := formatter.FormatImport(schema); grant != "" {
+		rules = append(rules, grant)
+	}
 	return strings.Join(rules, ", ")
+}
+
+func (formatter PolicyFormatter) listChecks(schema *Schema) (rules []string) {
+	for kind, check := range schema.Policy.Checks {
+		if check.IsPrinted {
+			rules = append(rules, WriteKind(kind).String()+" CHECK ("+formatter.PrintCondition(schema, check.Expression)+")")
+		} else if check.Expression != "" {
+			rules = append(rules, WriteKind(kind).String()+" CHECK ("+formatter.FormatCondition(check.SQL)+")")
+		}
+	}
+	check := &schema.Policy.Transaction
+	if check.Expression == "" {
+		return rules
+	}
+	text := formatter.PrintCondition(schema, check.Expression)
+	if len(check.GroupBy) > 0 {
+		text += " GROUP BY " + formatter.formatColumns(schema, check.GroupBy)
+	}
+	return append(rules, "TRANSACTION CHECK ("+text+")")
+}
+
+func (formatter PolicyFormatter) formatColumns(schema *Schema, ids []ColumnID) string {
+	names := make([]string, len(ids))
+	for position, id := range ids {
+		names[position] = formatter.QuoteIdentifier(schema.GetColumn(id).Name)
+	}
+	return strings.Join(names, ", ")
+}
+
+// FormatImport returns the rule for the policy's ImportGrant, or "" if it has none or the party is omitted.
+func (formatter PolicyFormatter) FormatImport(schema *Schema) string {
+	grant := &schema.Policy.Import
+	if grant.Party == 0 || formatter.QuoteParty(grant.Party) == "" {
+		return ""
+	}
+	text := "IMPORT BY " + formatter.QuoteParty(grant.Party) + " UNTIL '" + strings.TrimSuffix(NewDatetime(grant.EndTime).String(), ".000000") + "'"
+	if grant.Expression != "" {
+		text += " CHECK (" + formatter.PrintCondition(schema, grant.Expression) + ")"
+	}
+	return text
 }
 
 // FormatPermission returns ALL, NONE or a list of parties.

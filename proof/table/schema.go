@@ -131,6 +131,7 @@ type Schema struct {
 	// ordinalsInIDOrder lists the ordinals in the order of the row encoding.
 	ordinalsInIDOrder []int
 	policyInputs      *Schema
+	hasPolicySections bool
 }
 
 // HiddenKeyLength is the length in bytes of a hidden primary key.

@@ -175,6 +175,14 @@ func (columnType *Type) Convert(value Value) (Value, error) {
 	return value, columnType.ValidateValue(value)
 }
 
+// ConvertExactly returns the value of the type that equals an exact number, or NULL if there is none.
+func (columnType *Type) ConvertExactly(number Value) Value {
+	if converted, err := columnType.Convert(number); err == nil && Compare(converted, number, CollationBinary) == 0 {
+		return converted
+	}
+	return Value{}
+}
+
 func convertToInteger(value Value, kind Kind) (integer Value, fits bool) {
 	if value.kind == kind {
 		return value, true

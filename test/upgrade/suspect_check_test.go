@@ -36,8 +36,8 @@ func TestStoredCheckWithAnExponentIsNotSuspect(t *testing.T) {
 		require.Zero(t, suspectCount)
 		_, err = connection.Exec(fmt.Sprintf("ALTER TABLE offers%d MODIFY price DECIMAL(20,4), MODIFY quantity BIGINT", index))
 		require.NoError(t, err, "the bound owner needs no quorum to widen the columns of %s", condition)
-		_, err = connection.Exec(fmt.Sprintf("ALTER TABLE offers%d SET POLICY (INSERT CHECK (%s), DELETE BY NONE)", index, condition))
-		require.NoError(t, err, "the bound owner needs no quorum to add a rule to %s", condition)
+		_, err = connection.Exec(fmt.Sprintf("ALTER TABLE offers%d SET POLICY (INSERT CHECK (%s), REFERENCES BY NONE)", index, condition))
+		require.NoError(t, err, "the bound owner needs no quorum to repeat %s", condition)
 	}
 	t.Run("a sum beyond the digits of a DOUBLE is suspect", func(t *testing.T) {
 		_, err := connection.Exec("ALTER TABLE sums MODIFY quantity BIGINT")

@@ -35,7 +35,6 @@ func addConstraints(plain *table.Schema) (*table.Schema, error) {
 		schema.AddColumn(table.Column{Name: "reference", Type: newText(32)})
 		schema.AddIndex(table.Index{Name: "by_reference", Columns: []table.ColumnID{schema.LastColumnID}, Unique: true})
 	}
-	schema.Policy.Checks[table.WriteUpdate] = table.PolicyCheck{Expression: "pending", SQL: "pending"} // Only then does Finalize derive the inputs.
 	if err := schema.Finalize(); err != nil {
 		return nil, err
 	}
@@ -46,7 +45,7 @@ func addConstraints(plain *table.Schema) (*table.Schema, error) {
 
 // buildPolicy returns checks of the benchmark's size. The generator does not track a row's status, so any old one passes.
 func buildPolicy(schema *table.Schema) (policy table.Policy) {
-	inputs := schema.GetPolicyInputs()
+	inputs := schema.BuildPolicyInputs()
 	getInput := func(name string) expr.Node {
 		return expr.NewColumn(inputs, slices.IndexFunc(inputs.Columns, func(column table.Column) bool { return column.Name == name }))
 	}
@@ -59,7 +58,7 @@ func buildPolicy(schema *table.Schema) (policy table.Policy) {
 			expr.NewOperation(expr.OpEqual, getInput(table.NewInputPrefix+"status"), expr.NewConstant(table.NewString(status))))
 	}
 	setCheck := func(kind table.WriteKind, condition expr.Node) {
-		policy.Checks[kind] = table.PolicyCheck{Expression: string(condition.AppendEncoding(nil, nil)), SQL: "generated"}
+		policy.Checks[kind] = table.PolicyCheck{Expression: string(condition.AppendEncoding(nil, nil)), IsPrinted: true}
 	}
 	switch schema.ID {
 	case Accounts:

@@ -8,9 +8,11 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -30,6 +32,22 @@ type Table struct {
 	// Predecessor, unless 0, is the table that this one replaced by TRUNCATE or a rewriting ALTER. It holds
 	// the earlier history of the name.
 	Predecessor table.ID
+
+	// checks is nil unless DecodeTable made the table.
+	checks *[policy.CheckKindCount]atomic.Pointer[policy.Check]
+}
+
+// GetPolicyCheck is policy.DecodeCheck for an origin. It keeps a short check for later calls.
+func (described *Table) GetPolicyCheck(kind policy.CheckKind) (*policy.Check, error) {
+	const maxKeptBytes = 4 << 10 // A decoded check takes up to a hundred times its encoded size.
+	if described.checks == nil || len(kind.GetStored(&described.Schema.Policy).Expression) > maxKeptBytes {
+		return policy.DecodeCheck(described.Schema, kind, format.Rules{})
+	} else if kept := described.checks[kind].Load(); kept != nil {
+		return kept, nil
+	}
+	check, err := policy.DecodeCheck(described.Schema, kind, format.Rules{})
+	described.checks[kind].Store(check)
+	return check, err
 }
 
 // View is a stored query. It shares a namespace with the tables of its database.

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"sync/atomic"
 
+	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -51,7 +53,11 @@ func DecodeTable(data []byte) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Table{Schema: schema, SchemaHeight: proof.Height(values[2].Uint()), Predecessor: table.ID(values[3].Uint())}, nil
+	decoded := &Table{Schema: schema, SchemaHeight: proof.Height(values[2].Uint()), Predecessor: table.ID(values[3].Uint())}
+	if schema.Policy.HasChecks() {
+		decoded.checks = new([policy.CheckKindCount]atomic.Pointer[policy.Check])
+	}
+	return decoded, nil
 }
 
 // EncodeTableKey returns the primary key of a table's row of Tables.

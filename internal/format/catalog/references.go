@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
 
+	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -42,4 +44,15 @@ func (catalog *Catalog) replaceReferences(child *table.Schema, keys []table.Fore
 			delete(catalog.references, parent)
 		}
 	}
+}
+
+// ListReaders returns the tables whose policy has a source with the given name, in order of ID.
+func (catalog *Catalog) ListReaders(database, name string) (readers []*table.Schema) {
+	for _, stored := range catalog.tables {
+		if policy.FindSource(stored.Schema, database, name) != nil {
+			readers = append(readers, stored.Schema)
+		}
+	}
+	slices.SortFunc(readers, func(left, right *table.Schema) int { return cmp.Compare(left.ID, right.ID) })
+	return readers
 }

@@ -14,7 +14,69 @@ import (
 func KeepsProtection(rules format.Rules, current, target *table.Schema) bool {
 	return current.Database == target.Database && current.Name == target.Name && slices.Equal(current.PrimaryKey, target.PrimaryKey) &&
 		keepsColumns(current, target) && keepsConstraints(current, target) && keepsRules(current, target) &&
-		(!rules.ProtectsReferentialActions() || keepsReferentialActions(current, target))
+		(!rules.ProtectsReferentialActions() || keepsReferentialActions(current, target)) &&
+		(!rules.ForbidsLoneTightening() || keepsValidWrites(current, target) && freezesAddedColumns(current, target))
+}
+
+// keepsValidWrites reports whether target has no constraint or rule that current lacks. It requires keepsColumns,
+// keepsConstraints and keepsReferentialActions.
+func keepsValidWrites(current, target *table.Schema) bool {
+	from, to := &current.Policy, &target.Policy
+	for kind := range table.WriteKindCount {
+		if !from.GetWriters(kind).Equal(to.GetWriters(kind)) {
+			return false
+		}
+	}
+	addsNotNull := slices.ContainsFunc(target.Columns, func(column table.Column) bool {
+		existing := current.GetColumn(column.ID)
+		return !column.Nullable && (existing == nil || existing.Nullable)
+	})
+	return !addsNotNull && keepsConstraints(target, current) && len(target.ForeignKeys) == len(current.ForeignKeys) &&
+		from.OwnerColumn == to.OwnerColumn && HasSameReads(from, to) && from.Import == to.Import && !addsLongIndex(current, target)
+}
+
+// addsLongIndex reports whether a valid row could exceed the key length of an index that only target has.
+func addsLongIndex(current, target *table.Schema) bool {
+	// This ignores the few characters that a collation expands.
+	const maxNumberBytes, maxBytesPerCharacter = 32, 4
+	return slices.ContainsFunc(target.Indexes, func(index table.Index) bool {
+		if existing := current.GetIndex(index.ID); existing != nil && slices.Equal(existing.Columns, index.Columns) && slices.Equal(existing.PrefixLengths, index.PrefixLengths) {
+			return false
+		}
+		var maxLength uint64
+		for position, id := range index.Columns {
+			maxLength += maxNumberBytes
+			if column := target.GetColumn(id); index.PrefixLengths != nil && index.PrefixLengths[position] > 0 {
+				maxLength += maxBytesPerCharacter * uint64(index.PrefixLengths[position])
+			} else if column.Type.ValueKind() == table.KindString {
+				maxLength += maxBytesPerCharacter * uint64(column.Type.Length)
+			}
+		}
+		return maxLength > table.MaxKeyLength
+	})
+}
+
+// freezesAddedColumns reports whether target lets an update change the same existing columns as current, and no added
+// column that an UPDATE CHECK or UPDATE COLUMNS did not foresee.
+func freezesAddedColumns(current, target *table.Schema) bool {
+	from, to := current.Policy.UpdateColumns, target.Policy.UpdateColumns
+	protectsUpdates := from.Restricted || current.Policy.Checks[table.WriteUpdate].Expression != ""
+	return !slices.ContainsFunc(target.Columns, func(column table.Column) bool {
+		if current.GetColumn(column.ID) == nil {
+			return to.Allows(column.ID) == protectsUpdates
+		}
+		return from.Allows(column.ID) != to.Allows(column.ID) && !column.Hidden
+	})
+}
+
+// OnlyEndsImport reports whether target differs from current, and only in that it has no import grant.
+func OnlyEndsImport(current, target *table.Schema) bool {
+	if current.Policy.Import.Party == 0 || target.Policy.Import.Party != 0 {
+		return false
+	}
+	reverted := *target
+	reverted.Policy.Import = current.Policy.Import
+	return bytes.Equal(reverted.AppendEncoding(nil), current.AppendEncoding(nil))
 }
 
 // keepsColumns allows wider types, and new columns at the end that are NULL unless a writer sets them.

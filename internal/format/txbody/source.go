@@ -126,7 +126,7 @@ func (run sourceRun) findRow(schema *table.Schema, lookup *Lookup) ([]byte, erro
 		columnType := &schema.Columns[ordinal].Type
 		switch {
 		case value.IsExactNumber() && (columnType.IsInteger() || columnType.Kind == table.TypeDecimal):
-			value = convertExactly(value, columnType)
+			value = columnType.ConvertExactly(value)
 			if value.IsNull() {
 				return nil, nil
 			}
@@ -139,12 +139,4 @@ func (run sourceRun) findRow(schema *table.Schema, lookup *Lookup) ([]byte, erro
 		return nil, nil
 	}
 	return run.finder.FindRow(schema, index, key, table.NewColumnSet(lookup.Columns...))
-}
-
-// convertExactly returns the value of columnType that equals number, or NULL if there is none.
-func convertExactly(number table.Value, columnType *table.Type) table.Value {
-	if converted, err := columnType.Convert(number); err == nil && table.Compare(converted, number, table.CollationBinary) == 0 {
-		return converted
-	}
-	return table.Value{}
 }

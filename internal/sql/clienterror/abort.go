@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
@@ -94,6 +95,10 @@ func (abort *Abort) translate() *sqlerror.Error {
 		return sqlerror.NewError(sqlerror.CodeOverloaded, "%v; back off and retry", abort)
 	case code == sqlerror.CodeDuplicateEntry && abort.key.Index != nil:
 		return abort.describeDuplicateEntry()
+	case outcome.Code == proof.OutcomePermissionDenied && abort.key.Schema != nil:
+		return sqlerror.NewError(code, "%v%s", abort, dml.QuoteViolatedCondition(abort.key.Schema, policy.ParseViolation(outcome.Detail)))
+	case outcome.Detail == replay.DetailSubqueryRows:
+		return sqlerror.NewError(code, "%v; a subquery of a policy may visit at most %d rows and %d MiB", abort, policy.MaxSubqueryRows, policy.MaxSubqueryBytes>>20)
 	default:
 		return sqlerror.NewError(code, "%v", abort)
 	}

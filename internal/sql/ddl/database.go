@@ -53,7 +53,7 @@ func (planner *planner) changeDatabase(tree *ast.DBDDL) error {
 	case existing == nil:
 		return planner.tolerateIf(tree.IfExists, sqlerror.NewError(sqlerror.CodeDropUnknownDatabase, "Can't drop database '%s'; database doesn't exist", name))
 	default:
-		if err := planner.checkDatabaseReload(existing.Name); err != nil {
+		if err := cmp.Or(planner.checkDatabasePins(existing.Name), planner.checkDatabaseReload(existing.Name)); err != nil {
 			return err
 		}
 		planner.addCommand(txbody.DropDatabase{Name: existing.Name})

@@ -39,7 +39,7 @@ func (editor *tableEditor) checkDefinition(previous *table.Schema) error {
 			return err
 		}
 	}
-	return nil
+	return editor.checkPolicyReads(previous)
 }
 
 func (editor *tableEditor) isCreatingFromDump() bool {

@@ -7,13 +7,14 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/policycheck"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // newPolicyFormatter omits parties that have left the network.
 func newPolicyFormatter(membership *proof.Membership) table.PolicyFormatter {
-	return table.PolicyFormatter{QuoteIdentifier: parse.QuoteIdentifier, FormatCondition: FormatExpression, QuoteParty: func(id proof.PartyID) string {
+	return table.PolicyFormatter{QuoteIdentifier: parse.QuoteIdentifier, FormatCondition: FormatExpression, PrintCondition: policycheck.Printer.PrintCondition, QuoteParty: func(id proof.PartyID) string {
 		if party, exists := membership.FindParty(id); exists {
 			return parse.QuoteString(party.Name)
 		}
@@ -33,11 +34,14 @@ func formatDeclaredPolicy(schema *table.Schema, objects *catalog.Catalog, member
 	defaults := database.GetTableDefaults(schema.Owner)
 	var rules []string
 	for kind := range table.WriteKindCount {
-		if permission := schema.Policy.GetPermission(kind); permission.Restricted && permission.Equal(defaults.GetWriters(kind)) {
+		if permission := schema.Policy.GetPermission(kind); permission.Restricted && permission.Equal(defaults.GetWriters(kind)) &&
+			(kind != table.WriteDelete || !schema.Policy.UpdateColumns.Restricted) {
 			rules = append(rules, fmt.Sprintf("%v BY %s", kind, formatRule(database.Writes[kind], membership)))
 		}
 	}
-	if differences := newPolicyFormatter(membership).FormatRules(schema, defaults); differences != "" {
+	withoutImport := *schema
+	withoutImport.Policy.Import = table.ImportGrant{} // GRANT IMPORT sets it.
+	if differences := newPolicyFormatter(membership).FormatRules(&withoutImport, defaults); differences != "" {
 		rules = append(rules, differences)
 	}
 	if schema.Policy.BindsOwner && schema.RestrictsOwner() && !schema.ProtectsOtherParties() {

@@ -1,6 +1,9 @@
 package ddl
 
 import (
+	"cmp"
+	"slices"
+
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/format/policy"
@@ -14,7 +17,8 @@ import (
 // applyPolicy replaces the policy of a table whose columns are final, and finalizes the schema.
 func (editor *tableEditor) applyPolicy(definition *parse.Policy) (err error) {
 	schema := editor.schema
-	wasOwnerBound := schema.Policy.BindsOwner
+	previous := schema.Policy
+	wasOwnerBound := previous.BindsOwner
 	schema.Policy, err = editor.resolveTablePolicy(definition)
 	if err != nil {
 		return err
@@ -22,30 +26,82 @@ func (editor *tableEditor) applyPolicy(definition *parse.Policy) (err error) {
 	if err := schema.Finalize(); err != nil {
 		return err
 	}
+	if err := editor.compilePolicyChecks(definition, previous); err != nil {
+		return err
+	}
 	// A table keeps the rows of other parties when they lose the right to write.
 	isProtective := schema.ProtectsOtherParties() || (wasOwnerBound || definition.BindsOwner) && schema.RestrictsOwner()
-	if definition.BindsOwner && (!isProtective || !editor.Membership.Rules().CanBindOwners()) {
-		return sqlerror.NewNotSupportedError("BINDS OWNER in format version 1, or in a policy that does not restrict the owner")
+	if definition.BindsOwner && !isProtective {
+		return sqlerror.NewNotSupportedError("BINDS OWNER in a policy that does not restrict the owner")
 	}
-	schema.Policy.BindsOwner = isProtective && !definition.IsAlteredByOwner && !definition.IsAlteredByQuorum && editor.Membership.Rules().CanBindOwners()
+	schema.Policy.BindsOwner = isProtective && !definition.IsAlteredByOwner && !schema.Policy.IsAlteredByVote()
 	if schema.Policy.BindsOwner && !wasOwnerBound {
 		editor.Notes = append(editor.Notes, sqlerror.NewError(sqlerror.CodeUnknown,
-			"The policy of table '%s' protects other parties' rows and has no ALTER BY OWNER, so dropping, rewriting or loosening it needs a quorum", schema.Name))
+			"The policy of table '%s' protects other parties' rows and has no ALTER BY OWNER, so dropping or rewriting it, or changing its rules, needs a quorum", schema.Name))
 	}
-	for kind := range table.WriteKindCount {
-		if err := editor.updatePolicyCheck(kind, editor.TimeZone); err != nil {
+	if schema.HasPolicySections() {
+		return editor.Membership.Rules().RequireVersion(4, "TRANSACTION CHECK, UPDATE COLUMNS or ALTER BY ALL OF")
+	}
+	return nil
+}
+
+// compilePolicyChecks sets the checks of a finalized schema. It keeps a check of previous that has the same, correct text.
+func (editor *tableEditor) compilePolicyChecks(definition *parse.Policy, previous table.Policy) error {
+	schema := editor.schema
+	for kind, condition := range definition.Checks {
+		if condition == nil {
+			continue
+		}
+		schema.Policy.Checks[kind] = previous.Checks[kind]
+		if err := schema.Finalize(); err != nil {
+			return err
+		}
+		if text := parse.FormatNode(condition); text == previous.Checks[kind].SQL && DiagnosePolicyCheck(editor.Cancel, schema, table.WriteKind(kind)) == "" {
+			continue
+		}
+		if err := editor.compilePolicyCheck(table.WriteKind(kind), condition, editor.TimeZone); err != nil {
 			return err
 		}
 	}
-	return nil
+	if definition.TransactionCheck == nil {
+		return nil
+	}
+	return editor.compilePrintedCheck(policy.TransactionCheck, definition.TransactionCheck, editor.TimeZone)
+}
+
+func (editor *tableEditor) resolveColumns(names []string) (ids []table.ColumnID, _ error) {
+	for _, name := range names {
+		column, err := editor.findColumn(ast.NewColIdent(name))
+		if err != nil {
+			return nil, err
+		} else if slices.Contains(ids, column.ID) {
+			return nil, sqlerror.NewError(sqlerror.CodeDuplicateColumn, "Duplicate column name '%s'", name)
+		}
+		ids = append(ids, column.ID)
+	}
+	return ids, nil
+}
+
+// resolveSections resolves the names in the rules of format version 4.
+func (editor *tableEditor) resolveSections(definition *parse.Policy, resolved *table.Policy) error {
+	groupBy, groupErr := editor.resolveColumns(definition.GroupBy)
+	updated, updateErr := editor.resolveColumns(definition.UpdateColumns)
+	approvers, approverErr := editor.resolveRule(&parse.PartyRule{IsRestricted: true, Parties: definition.Approvers})
+	resolved.Transaction.GroupBy, resolved.Approvers = groupBy, approvers.Permission.Parties
+	if definition.UpdateColumns != nil {
+		resolved.UpdateColumns, resolved.Delete = table.ColumnPermission{Restricted: true, Columns: slices.Sorted(slices.Values(updated))}, table.RestrictTo()
+	}
+	return cmp.Or(groupErr, updateErr, approverErr)
 }
 
 func (editor *tableEditor) resolveTablePolicy(definition *parse.Policy) (table.Policy, error) {
 	owner := editor.schema.Owner
 	resolved := editor.Catalog.GetDatabasePolicy(editor.schema.Database).GetTableDefaults(owner)
 	resolved.QuorumControlled = definition.IsAlteredByQuorum
+	if err := editor.resolveSections(definition, &resolved); err != nil {
+		return resolved, err
+	}
 	for kind := range table.WriteKindCount {
-		resolved.Checks[kind].SQL = definition.Checks[kind]
 		if definition.Writes[kind] == nil {
 			continue
 		}

@@ -1,13 +1,14 @@
 package ddl
 
 import (
-	"context"
+	"cmp"
 	"slices"
 	"strings"
 	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/sql/lower"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -37,37 +38,42 @@ func parsePolicyCheck(schema *table.Schema, kind table.WriteKind) (ast.Expr, err
 	return condition, err
 }
 
-// compilePolicyCheck sets the expression of a finalized schema's check from its SQL.
-func compilePolicyCheck(ctx context.Context, schema *table.Schema, kind table.WriteKind) error {
-	condition, err := parsePolicyCheck(schema, kind)
+// compilePolicyCheck sets a check of a finalized schema. The literals of condition are in zone.
+func (editor *tableEditor) compilePolicyCheck(kind table.WriteKind, condition ast.Expr, zone *time.Location) error {
+	rules := editor.Membership.Rules()
+	if rules.HasRulesAcrossRows() {
+		return editor.compilePrintedCheck(policy.CheckKind(kind), condition, zone)
+	}
+	err := editor.compileCheckWithText(kind, parse.FormatNode(condition), zone)
+	if err != nil && editor.compilePrintedCheck(policy.CheckKind(kind), condition, zone) == nil {
+		return rules.RequireVersion(4, "this "+kind.String()+" CHECK")
+	}
+	return err
+}
+
+// compileCheckWithText sets a check of format version 3. It stores the literals of text with the offset of zone.
+func (editor *tableEditor) compileCheckWithText(kind table.WriteKind, text string, zone *time.Location) error {
+	schema := editor.schema
+	condition, err := parse.ParseExpression(text)
 	if err != nil {
 		return err
 	}
-	encoded, err := lower.EncodePolicyCheck(ctx, schema, condition)
+	if _, err := editor.normalizeComparedTimestamps(condition, zone); err != nil {
+		return err
+	}
+	schema.Policy.Checks[kind] = table.PolicyCheck{SQL: parse.FormatNode(condition)}
+	if err := schema.Finalize(); err != nil {
+		return err
+	}
+	if condition, err = parsePolicyCheck(schema, kind); err != nil {
+		return err
+	}
+	encoded, err := lower.EncodePolicyCheck(editor.Cancel, schema, condition)
 	if err != nil {
 		return sqlerror.NewNotSupportedError("this %v CHECK, which every party must evaluate identically: %v", kind, err)
 	}
 	schema.Policy.Checks[kind].Expression = string(encoded)
 	return nil
-}
-
-// updatePolicyCheck is compilePolicyCheck for a text whose literals are in zone. It stores them with their offset.
-func (editor *tableEditor) updatePolicyCheck(kind table.WriteKind, zone *time.Location) error {
-	schema := editor.schema
-	check := &schema.Policy.Checks[kind]
-	if check.SQL == "" {
-		return nil
-	}
-	condition, err := parse.ParseExpression(check.SQL)
-	if err != nil {
-		return err
-	}
-	if isChanged, err := editor.normalizeComparedTimestamps(condition, zone); err != nil {
-		return err
-	} else if isChanged {
-		check.SQL = parse.FormatNode(condition)
-	}
-	return compilePolicyCheck(editor.Cancel, schema, kind)
 }
 
 // inputPrefixes lists the rows that each kind of write has.
@@ -116,30 +122,38 @@ func visitPolicyColumns(schema *table.Schema, name string, visit func(table.Writ
 	return nil
 }
 
-// updatePolicyChecks compiles those checks of an altered, finalized schema again that read a column whose
-// type has changed. It fails if they read a dropped one.
-func (editor *tableEditor) updatePolicyChecks() error {
+// updateChecksWithText compiles those checks of an altered, finalized schema again that store their text, and
+// read a column whose name or type has changed. It fails if they read a dropped one.
+func (editor *tableEditor) updateChecksWithText(current *table.Schema) error {
 	schema := editor.schema
-	if !schema.Policy.HasChecks() {
-		return nil
-	}
-	current := editor.Catalog.GetSchema(schema.ID).Clone()
+	var isAffected [table.WriteKindCount]bool
 	for _, previous := range current.Columns {
 		column := schema.GetColumn(previous.ID)
 		if column != nil && column.Type.Equal(&previous.Type) {
 			continue
 		}
-		var kinds []table.WriteKind
-		if err := visitPolicyColumns(current, previous.Name, func(kind table.WriteKind, _ *ast.ColName) { kinds = append(kinds, kind) }); err != nil {
+		var dropErr error
+		err := visitPolicyColumns(current.Clone(), previous.Name, func(kind table.WriteKind, _ *ast.ColName) {
+			if isAffected[kind] = true; column == nil {
+				dropErr = cmp.Or(dropErr, error(sqlerror.NewError(sqlerror.CodeColumnInUse, "Cannot drop column '%s': the policy's %v CHECK needs it", previous.Name, kind)))
+			}
+		})
+		if err = cmp.Or(err, dropErr); err != nil {
 			return err
 		}
-		for _, kind := range slices.Compact(kinds) {
-			if column == nil {
-				return sqlerror.NewError(sqlerror.CodeColumnInUse, "Cannot drop column '%s': the policy's %v CHECK needs it", previous.Name, kind)
-			}
-			if err := editor.updatePolicyCheck(kind, time.UTC); err != nil {
-				return err
-			}
+	}
+	for kind := range table.WriteKindCount {
+		check := schema.Policy.Checks[kind]
+		// Replay compares encodings, so a bound owner would need a quorum for another one.
+		if check == current.Policy.Checks[kind] && (!isAffected[kind] || current.Policy.BindsOwner && DiagnosePolicyCheck(editor.Cancel, schema, kind) == "") || check.IsPrinted {
+			continue
+		}
+		condition, err := parse.ParseExpression(check.SQL)
+		if err == nil {
+			err = editor.compilePolicyCheck(kind, condition, time.UTC)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -24,13 +24,23 @@ func DiagnoseStoredCheck(ctx context.Context, schema *table.Schema, check *table
 func DiagnosePolicyCheck(ctx context.Context, schema *table.Schema, kind table.WriteKind) string {
 	check := schema.Policy.Checks[kind]
 	if check.SQL == "" {
-		return describeCheckProblem(check.Expression == "", nil)
+		return describeCheckProblem(check.Expression == "" || check.IsPrinted, nil)
 	}
 	condition, err := parsePolicyCheck(schema, kind)
 	if err != nil {
 		return describeCheckProblem(false, err)
 	}
 	return describeCheckProblem(lower.MatchesPolicyCheck(ctx, schema, condition, []byte(check.Expression)))
+}
+
+// DiagnoseSources returns why the checks of a policy fail for lack of a table, or "".
+func DiagnoseSources(schema *table.Schema) string {
+	for position := range schema.Policy.Sources {
+		if source := &schema.Policy.Sources[position]; source.IsAbsent {
+			return describeAbsentSource(schema, source)
+		}
+	}
+	return ""
 }
 
 func describeCheckProblem(isEqual bool, compileErr error) string {
@@ -43,7 +53,7 @@ func describeCheckProblem(isEqual bool, compileErr error) string {
 	return ""
 }
 
-// keepEquivalentChecks restores each expression of current that still matches its unchanged text in the finalized
+// keepEquivalentChecks restores each CHECK constraint's expression of current that still matches its unchanged text in the finalized
 // schema, if the policy binds the owner. Replay compares encodings, so another one would need a quorum.
 func (editor *tableEditor) keepEquivalentChecks(current *table.Schema) {
 	if !current.Policy.BindsOwner {
@@ -53,13 +63,6 @@ func (editor *tableEditor) keepEquivalentChecks(current *table.Schema) {
 	for _, stored := range current.Checks {
 		if index := editor.findCheck(stored.Name); index >= 0 && schema.Checks[index].SQL == stored.SQL && DiagnoseStoredCheck(editor.Cancel, schema, &stored) == "" {
 			schema.Checks[index].Expression = stored.Expression
-		}
-	}
-	withStoredChecks := *schema
-	withStoredChecks.Policy.Checks = current.Policy.Checks
-	for kind := range table.WriteKindCount {
-		if stored := current.Policy.Checks[kind]; schema.Policy.Checks[kind].SQL == stored.SQL && DiagnosePolicyCheck(editor.Cancel, &withStoredChecks, kind) == "" {
-			schema.Policy.Checks[kind] = stored
 		}
 	}
 }

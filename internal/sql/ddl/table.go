@@ -242,8 +242,9 @@ func (editor *tableEditor) finishPolicy() error {
 	if definition := editor.statement.Policy; definition != nil || editor.schema.ID == 0 {
 		return editor.applyPolicy(cmp.Or(definition, &parse.Policy{}))
 	}
-	if err := editor.schema.Finalize(); err != nil {
+	current := editor.Catalog.GetSchema(editor.schema.ID)
+	if err := editor.followColumnChanges(current); err != nil {
 		return err
 	}
-	return editor.updatePolicyChecks()
+	return editor.updateChecksWithText(current)
 }

@@ -35,7 +35,8 @@ func (planner *planner) dropTables(tree *ast.DDL) error {
 		return err
 	}
 	for _, id := range dropped {
-		if err := planner.checkReload(planner.Catalog.GetSchema(id)); err != nil {
+		schema := planner.Catalog.GetSchema(id)
+		if err := cmp.Or(planner.checkPins("drop", schema, nil, dropped), planner.checkReload(schema)); err != nil {
 			return err
 		}
 		planner.addCommand(txbody.DropTable{Table: id})
@@ -98,6 +99,9 @@ func (planner *planner) renameTables(tree *ast.DDL) error {
 		if tableAtTarget, isRenamed := renamed[toKey]; tableAtTarget != nil || !isRenamed && planner.isNameTaken(to) {
 			return newExistsError(to)
 		}
+		if err := planner.checkPins("rename", schema, &table.Schema{Database: to.Database, Name: to.Table}, nil); err != nil {
+			return err
+		}
 		renamed[fromKey], renamed[toKey] = nil, schema
 		planner.addCommand(txbody.RenameTable{Table: schema.ID, Database: to.Database, Name: to.Table})
 	}
@@ -119,7 +123,7 @@ func (planner *planner) truncateTable(tableName ast.TableName) error {
 				schema.Name, reference.ForeignKey.Name, reference.Child.Name)
 		}
 	}
-	if err := planner.detachChildren([]table.ID{schema.ID}); err != nil {
+	if err := cmp.Or(planner.checkPins("truncate", schema, nil, nil), planner.detachChildren([]table.ID{schema.ID})); err != nil {
 		return err
 	}
 	planner.Table = name

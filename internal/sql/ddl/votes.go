@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -46,14 +47,35 @@ func ListPendingVotes(ledgerStore *ledger.Store, stateStore *state.Store, snapsh
 			continue
 		}
 		statement := formatCommands(body.Commands, snapshot.Catalog(), membership)
+		missingCount := countMissingVotes(body.Commands, votes, snapshot.Catalog(), membership)
 		for _, vote := range votes {
 			// After the quorum has shrunk, it takes one more vote to apply the statement.
-			vote.Statement, vote.MissingCount = statement, max(1, membership.Quorum()-len(votes))
+			vote.Statement, vote.MissingCount = statement, max(1, missingCount)
 			pending = append(pending, vote)
 		}
 	}
 	slices.SortFunc(pending, func(left, right PendingVote) int { return cmp.Compare(left.Position, right.Position) })
 	return pending, nil
+}
+
+// countMissingVotes assumes that each object without approvers needs a quorum.
+func countMissingVotes(commands []txbody.Command, votes []PendingVote, objects *catalog.Catalog, membership *proof.Membership) int {
+	var approval policy.Approval
+	for _, command := range commands {
+		id, _ := txbody.GetChangedTable(command)
+		if schema := objects.GetSchema(id); schema != nil && len(schema.Policy.Approvers) > 0 {
+			_, isDrop := command.(txbody.DropTable)
+			approval.AddApprovers(membership, schema.Policy.Approvers, 0, isDrop)
+		} else {
+			approval.NeedsQuorum = true
+		}
+	}
+	var voters []proof.PartyID
+	for _, vote := range votes {
+		party, _ := membership.FindPartyByName(vote.Party)
+		voters = append(voters, party.ID)
+	}
+	return approval.CountMissingVotes(membership, voters)
 }
 
 func readVotesByProposal(snapshot *state.Snapshot, membership *proof.Membership) (map[proof.Hash][]PendingVote, error) {

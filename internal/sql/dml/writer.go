@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
@@ -69,7 +70,7 @@ func (writer Writer) checkOwner(schema *table.Schema, values []table.Value) erro
 
 // checkInsertedValues applies the policy's owner column and INSERT CHECK to a new row.
 func (writer Writer) checkInsertedValues(schema *table.Schema, values []table.Value) error {
-	return cmp.Or(writer.checkOwner(schema, values), writer.checkCondition(schema, table.WriteInsert, nil, values, table.AllColumns))
+	return cmp.Or(writer.checkOwner(schema, values), writer.checkCondition(schema, policy.InsertCheck, nil, values, table.AllColumns))
 }
 
 // insertRow adds a row whose values are valid for their columns.
@@ -97,7 +98,7 @@ func (writer Writer) updateRow(schema *table.Schema, key []byte, values []table.
 	if err != nil {
 		return err
 	}
-	if err := writer.checkCondition(schema, table.WriteUpdate, key, values, assigned); err != nil {
+	if err := writer.checkCondition(schema, policy.UpdateCheck, key, values, assigned); err != nil {
 		return err
 	}
 	if err := writer.Transaction.Update(schema, key, values, assigned); err != nil {
@@ -129,7 +130,7 @@ func (writer Writer) deleteRow(schema *table.Schema, key []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := writer.checkCondition(schema, table.WriteDelete, key, nil, 0); err != nil {
+	if err := writer.checkCondition(schema, policy.DeleteCheck, key, nil, 0); err != nil {
 		return err
 	}
 	if err := writer.Transaction.Delete(schema, key); err != nil || before == nil {

@@ -234,6 +234,10 @@ func (source source) listSuspectChecks() (rows []record) {
 					})
 				}
 			}
+			if problem := ddl.DiagnoseSources(stored.Schema); problem != "" {
+				policy := ddl.FormatPolicy(stored.Schema, source.Ledger().Membership().At(height))
+				rows = append(rows, record{stored.Schema.QualifiedName(), "POLICY", source.getPartyName(stored.Schema.Owner, height), policy, problem})
+			}
 			for _, check := range stored.Schema.Checks {
 				if problem := ddl.DiagnoseStoredCheck(source.ctx.Cancel, stored.Schema, &check); problem != "" {
 					rows = append(rows, record{stored.Schema.QualifiedName(), check.Name, source.getPartyName(stored.Schema.Owner, height), check.SQL, problem})

@@ -19,9 +19,15 @@ type Policy struct {
 	Create   *PartyRule
 
 	// The remaining fields apply to a table.
-	References *PartyRule
-	// Checks holds the conditions in the form that ParseExpression takes.
-	Checks [table.WriteKindCount]string
+	References       *PartyRule
+	Checks           [table.WriteKindCount]ast.Expr
+	TransactionCheck ast.Expr
+	// GroupBy belongs to TransactionCheck.
+	GroupBy []string
+	// UpdateColumns is nil without that rule, and may be empty with it.
+	UpdateColumns []string
+	// Approvers are the parties of ALTER BY ALL OF.
+	Approvers []string
 	// OwnerColumn names the column that holds the party that may write the row.
 	OwnerColumn                         string
 	IsAlteredByOwner, IsAlteredByQuorum bool
@@ -42,7 +48,7 @@ type PartyRule struct {
 var (
 	writeRules    = []string{"INSERT BY", "UPDATE BY", "DELETE BY"}
 	checkRules    = []string{"INSERT CHECK", "UPDATE CHECK", "DELETE CHECK"}
-	tableRules    = slices.Concat(writeRules, checkRules, []string{"APPEND ONLY", "OWNER COLUMN", "REFERENCES BY", "ALTER BY", "BINDS OWNER"})
+	tableRules    = slices.Concat(writeRules, checkRules, []string{"APPEND ONLY", "OWNER COLUMN", "REFERENCES BY", "ALTER BY", "BINDS OWNER", "TRANSACTION CHECK", "UPDATE COLUMNS"})
 	databaseRules = slices.Concat([]string{"SELECT BY", "CREATE BY"}, writeRules)
 )
 
@@ -102,6 +108,19 @@ func (policy *Policy) parseRule(cursor *cursor, rule string) {
 		policy.Writes[slices.Index(writeRules, rule)] = parsePartyRule(cursor)
 	case "INSERT CHECK", "UPDATE CHECK", "DELETE CHECK":
 		policy.Checks[slices.Index(checkRules, rule)] = parseCondition(cursor)
+		cursor.expect(")")
+	case "TRANSACTION CHECK":
+		policy.TransactionCheck = parseCondition(cursor)
+		if cursor.accept("GROUP BY") {
+			policy.GroupBy = parseList(cursor, cursor.readName)
+		}
+		cursor.expect(")")
+	case "UPDATE COLUMNS":
+		cursor.expect("(")
+		if policy.UpdateColumns = []string{}; !cursor.current.matches(")") {
+			policy.UpdateColumns = parseList(cursor, cursor.readName)
+		}
+		cursor.expect(")")
 	case "APPEND ONLY":
 		policy.Writes[table.WriteUpdate], policy.Writes[table.WriteDelete] = &PartyRule{IsRestricted: true}, &PartyRule{IsRestricted: true}
 	case "OWNER COLUMN":
@@ -118,10 +137,16 @@ func (policy *Policy) parseRule(cursor *cursor, rule string) {
 	case "BINDS OWNER":
 		policy.BindsOwner = true
 	case "ALTER BY":
-		policy.IsAlteredByQuorum = cursor.accept("QUORUM")
-		policy.IsAlteredByOwner = !policy.IsAlteredByQuorum && cursor.accept("OWNER")
-		if !policy.IsAlteredByQuorum && !policy.IsAlteredByOwner {
-			cursor.failSyntax("OWNER or QUORUM")
+		switch {
+		case cursor.accept("QUORUM"):
+			policy.IsAlteredByQuorum = true
+		case cursor.accept("OWNER"):
+			policy.IsAlteredByOwner = true
+		case cursor.accept("ALL OF ("):
+			policy.Approvers = parseList(cursor, cursor.readName)
+			cursor.expect(")")
+		default:
+			cursor.failSyntax("OWNER, QUORUM or ALL OF and a parenthesized list of parties")
 		}
 	}
 }
@@ -143,29 +168,27 @@ func parsePartyRule(cursor *cursor) *PartyRule {
 	return rule
 }
 
-// parseCondition parses a parenthesized expression, and returns a text that does not depend on sql_mode.
-func parseCondition(cursor *cursor) string {
+// parseCondition parses an opening parenthesis and an expression, up to GROUP BY or the closing parenthesis.
+func parseCondition(cursor *cursor) ast.Expr {
 	cursor.expect("(")
 	start := cursor.current.offset
-	for depth := 0; !cursor.isAtEnd() && (depth > 0 || !cursor.current.matches(")")); cursor.advance() {
+	for depth := 0; !cursor.isAtEnd() && (depth > 0 || !cursor.current.matches(")") && !cursor.current.matches("GROUP")); cursor.advance() {
 		if cursor.current.matches("(") {
 			depth++
 		} else if cursor.current.matches(")") {
 			depth--
 		}
 	}
-	end := cursor.current.offset
-	cursor.expect(")")
-	if cursor.err != nil {
-		return ""
+	if cursor.isAtEnd() {
+		return nil
 	}
-	condition, err := parseExpressionWithOptions("("+cursor.lexer.text[start:end]+")", cursor.options)
+	condition, err := parseExpressionWithOptions("("+cursor.lexer.text[start:cursor.current.offset]+")", cursor.options)
 	if err != nil {
 		cursor.fail(err)
-		return ""
+		return nil
 	}
 	if parenthesized, isParenthesized := condition.(*ast.ParenExpr); isParenthesized {
-		condition = parenthesized.Expr
+		return parenthesized.Expr
 	}
-	return FormatNode(condition)
+	return condition
 }
