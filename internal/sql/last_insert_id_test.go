@@ -1,12 +1,11 @@
 package sql_test
 
 import (
-	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
@@ -44,20 +43,19 @@ func TestConditionsAndInsertedRowsReadAnAssignedLastInsertID(t *testing.T) {
 	db.SetMaxOpenConns(1)
 	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id INT PRIMARY KEY, n INT)")
 	for statement, expected := range map[string]string{
-		"UPDATE items SET n = LAST_INSERT_ID(id + 10) WHERE n = LAST_INSERT_ID()":                                "11,1",
-		"INSERT INTO items VALUES (2, 0), (3, LAST_INSERT_ID()) ON DUPLICATE KEY UPDATE id = LAST_INSERT_ID(id)": "1,1,2",
+		"UPDATE items SET n = LAST_INSERT_ID(id + 10) WHERE n = LAST_INSERT_ID()":                                "11,1,13",
+		"UPDATE items SET n = LAST_INSERT_ID(id + 10) WHERE id > 1 AND n = (SELECT LAST_INSERT_ID())":            "1,12,11",
+		"UPDATE items SET n = LAST_INSERT_ID(id + 10) WHERE n = LAST_INSERT_ID() ORDER BY id":                    "11,12,11",
+		"INSERT INTO items VALUES (2, 0), (4, LAST_INSERT_ID()) ON DUPLICATE KEY UPDATE id = LAST_INSERT_ID(id)": "1,1,11,2",
+		"INSERT INTO items SELECT DISTINCT id + 3, LAST_INSERT_ID(LAST_INSERT_ID() + 1) FROM items":              "1,1,11,2,3,4",
 	} {
-		sqltest.ExecuteAll(t, db, "DELETE FROM items", "INSERT INTO items VALUES (1, 1), (2, 1)", "DO LAST_INSERT_ID(1)", statement)
-		var violation error
-		if actual := sqltest.QueryText(t, db, "SELECT n FROM items ORDER BY id"); actual != expected {
-			violation = fmt.Errorf("%s stored %s, expected %s", statement, actual, expected)
-		}
-		bugtest.ExpectFailure(t, "journal/bugs/last-insert-id-ignores-assignments.md", violation)
+		sqltest.ExecuteAll(t, db, "DELETE FROM items", "INSERT INTO items VALUES (1, 1), (2, 1), (3, 11)", "DO LAST_INSERT_ID(1)", statement)
+		assert.Equal(t, expected, sqltest.QueryText(t, db, "SELECT n FROM items ORDER BY id"), statement)
 	}
-	sqltest.ExecuteAll(t, db, "DO LAST_INSERT_ID(1)")
-	var violation error
-	if actual := sqltest.QueryText(t, db, "SELECT DISTINCT LAST_INSERT_ID(), LAST_INSERT_ID(7) FROM items"); actual != "1 7" {
-		violation = fmt.Errorf("SELECT DISTINCT returned %s, expected 1 7", actual)
+	for list, expected := range map[string]string{"LAST_INSERT_ID(), LAST_INSERT_ID(7)": "1 7", "LAST_INSERT_ID(7), LAST_INSERT_ID()": "7 7"} {
+		sqltest.ExecuteAll(t, db, "DO LAST_INSERT_ID(1)")
+		assert.Equal(t, expected, sqltest.QueryText(t, db, "SELECT DISTINCT "+list+" FROM items"))
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/last-insert-id-ignores-assignments.md", violation)
+	assertStatementError(t, db, "UPDATE items SET n = LAST_INSERT_ID(id) WHERE n = LAST_INSERT_ID() LIMIT 2", "Error 1235")
+	assertStatementError(t, db, "INSERT INTO items SELECT 2, LAST_INSERT_ID() ON DUPLICATE KEY UPDATE n = LAST_INSERT_ID(7)", "Error 1235")
 }

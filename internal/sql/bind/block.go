@@ -128,6 +128,12 @@ func (block *Block) BindExpression(source ast.Expr) (*scalar.Expr, error) {
 	return block.binder.scalar.Bind(source)
 }
 
+// BindCondition is BindExpression for a truth value.
+func (block *Block) BindCondition(source ast.Expr) (*scalar.Expr, error) {
+	defer block.binder.enterBlock(block)()
+	return block.binder.scalar.BindCondition(source)
+}
+
 // BindDefault is BindExpression for the default of a column.
 func (block *Block) BindDefault(source ast.Expr) (*scalar.Expr, error) {
 	defer block.binder.enterBlock(block)()

@@ -21,8 +21,11 @@ type target struct {
 	// readColumns are read from each row. They include the assigned ones, because whether those change
 	// decides both the write and the affected-row count.
 	readColumns table.ColumnSet
-	// isOnlyTable is false in a join, whose assignments all see the old rows. Otherwise each sees the results of those before it.
-	isOnlyTable bool
+	// isOnlyTable is false in a join. There assignments see the old rows, except for that of the one target with isSequential.
+	// Otherwise each sees the results of those before it.
+	isOnlyTable, isSequential bool
+	// condition, unless nil, is the part of WHERE that depends on the assignments to earlier rows.
+	condition *scalar.Expr
 }
 
 func (target *target) addAssignment(resolver *columnResolver, ordinal int, source ast.Expr) error {
@@ -52,9 +55,14 @@ func (target *target) finishAssignments(block *bind.Block) error {
 	if !target.Schema.HasExactColumnSets() {
 		target.readColumns = table.AllColumns
 	} else if target.isOnlyTable {
-		target.readColumns |= collectColumns(target.Table, listExpressions(target.assignments)...)
+		target.readColumns |= collectColumns(target.Table, listExpressions(target.listEvaluatedValues())...)
 	}
 	return nil
+}
+
+// listEvaluatedValues returns the assignments and the condition.
+func (target *target) listEvaluatedValues() []columnValue {
+	return append(slices.Clip(target.assignments), columnValue{expression: target.condition})
 }
 
 // collectColumns returns the columns of source that expressions read.
@@ -79,6 +87,7 @@ type rowUpdate struct {
 	changed table.ColumnSet
 }
 
+// computeUpdate returns the zero value if the row fails target.condition.
 func (target *target) computeUpdate(ctx *scalar.Context, writer Writer, key []byte) (rowUpdate, error) {
 	before, err := writer.readRow(target.Schema, key, target.readColumns)
 	if err != nil {
@@ -86,9 +95,16 @@ func (target *target) computeUpdate(ctx *scalar.Context, writer Writer, key []by
 	}
 	update := rowUpdate{schema: target.Schema, key: key, values: slices.Clone(before)}
 	visible := update.values
-	if target.isOnlyTable {
+	if target.isOnlyTable || target.isSequential {
 		visible = getSlots(ctx, target.Table)
+	}
+	if target.isOnlyTable {
 		copy(visible, before)
+	}
+	if target.condition != nil {
+		if isSelected := target.condition.IsTrue(ctx); !isSelected {
+			return rowUpdate{}, ctx.Err()
+		}
 	}
 	for _, assignment := range target.assignments {
 		value, err := assignment.evaluate(ctx, nil)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
@@ -40,6 +41,8 @@ type match struct {
 	key []byte
 	// joined has the values of changePlan.joinedSlots.
 	joined []table.Value
+	// sequentialKey is the key of the joined row of another target with isSequential, or empty.
+	sequentialKey string
 }
 
 // findMatches returns for each target the distinct rows that the finder produces, in order.
@@ -57,6 +60,9 @@ func (change *changePlan) findMatches(execution *Execution) ([][]match, error) {
 				continue
 			}
 			found := match{key: bytes.Clone(row[index].Bytes()), joined: slices.Clone(row[len(change.targets):])}
+			if index > 0 && change.targets[0].isSequential {
+				found.sequentialKey = strings.Clone(row[0].Text())
+			}
 			matches[index] = append(matches[index], found)
 			if !changed.isOnlyTable {
 				isFound[targetKey{index, string(found.key)}] = true
@@ -102,13 +108,25 @@ func (change *changePlan) updateRows(execution *Execution, ctx *scalar.Context, 
 	// Subqueries and the rows of another target must be read before the first write.
 	buffersUpdates := change.scope.subqueries != nil || len(change.targets) > 1
 	var updates []rowUpdate
+	sequentialRows := map[string][]table.Value{}
 	for index, updated := range change.targets {
 		for _, found := range matches[index] {
 			for position, slot := range change.joinedSlots {
 				ctx.Row[slot] = found.joined[position]
 			}
+			if values := sequentialRows[found.sequentialKey]; values != nil {
+				first := change.targets[0]
+				for _, assignment := range first.assignments {
+					getSlots(ctx, first.Table)[assignment.ordinal] = values[assignment.ordinal]
+				}
+			}
 			update, err := updated.computeUpdate(ctx, execution.Writer, found.key)
-			if err == nil && buffersUpdates {
+			if updated.isSequential && len(change.targets) > 1 {
+				sequentialRows[string(found.key)] = update.values
+			}
+			if err == nil && update.values == nil {
+				err = execution.checkCanceled()
+			} else if err == nil && buffersUpdates {
 				updates, err = append(updates, update), execution.reserveRow(update.values)
 			} else if err == nil {
 				err = change.writeUpdate(execution, update)

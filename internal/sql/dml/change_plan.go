@@ -64,7 +64,7 @@ func (planner *Planner) planUpdate(tree *ast.Update) (Plan, error) {
 		return nil, err
 	}
 	change, resolver := &changePlan{kind: txbody.Update, ignoresViolations: tree.Ignore != ""}, &columnResolver{}
-	block, err := planner.NewBinder(resolver.resolveExpression).BindRows(tree.With, tree.TableExprs, tree.Where, tree.OrderBy, tree.Limit)
+	block, condition, err := planner.bindUpdatedRows(tree, resolver, isSingle)
 	if err != nil {
 		return nil, err
 	}
@@ -82,8 +82,11 @@ func (planner *Planner) planUpdate(tree *ast.Update) (Plan, error) {
 			return nil, err
 		}
 	}
+	if !isSingle {
+		change.markSequentialTarget(tree.TableExprs, block)
+	}
 	for _, updated := range change.targets {
-		updated.isOnlyTable = isSingle
+		updated.isOnlyTable, updated.condition = isSingle, condition
 		if err := updated.finishAssignments(block); err != nil {
 			return nil, err
 		}
@@ -129,7 +132,7 @@ func (planner *Planner) finishChange(change *changePlan, block *bind.Block) (err
 	var outputs []*scalar.Expr
 	var assignments []columnValue
 	for _, changed := range change.targets {
-		outputs, assignments = append(outputs, changed.NewKeyReference()), append(assignments, changed.assignments...)
+		outputs, assignments = append(outputs, changed.NewKeyReference()), append(assignments, changed.listEvaluatedValues()...)
 	}
 	if !change.targets[0].isOnlyTable {
 		plan.VisitColumns(func(column *scalar.Expr) {

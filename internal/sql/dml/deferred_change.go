@@ -21,7 +21,7 @@ type deferredChange struct {
 func (planner *Planner) planDeferredChange(change *changePlan, root plan.Node) *deferredChange {
 	changed := change.targets[0]
 	hasActions := change.kind == txbody.Delete && len(planner.Catalog.ListReferences(changed.Schema.ID)) > 0
-	if !planner.AllowsDeferral || len(change.targets) > 1 || change.ignoresViolations || hasActions {
+	if !planner.AllowsDeferral || len(change.targets) > 1 || change.ignoresViolations || hasActions || changed.condition != nil {
 		return nil
 	}
 	newOperation := func() *operationPlanner {

@@ -29,7 +29,9 @@ func (insert *insertPlan) Run(execution *Execution) error {
 }
 
 func (insert *insertPlan) insertRows(execution *Execution) error {
-	if insert.deferredRows != nil {
+	if insert.isRowByRow {
+		return insert.insertRowByRow(execution)
+	} else if insert.deferredRows != nil {
 		if isFinished, err := execution.tryDeferral(func() error { return insert.runWithLookups(execution) }); isFinished {
 			return err
 		}
@@ -56,12 +58,19 @@ func (insert *insertPlan) computeRows(execution *Execution, ctx *scalar.Context)
 		readErr := execution.Transaction.ReadSchema(insert.schema)
 		return cmp.Or(err, readErr)
 	}
+	return insert.visitValueRows(execution, func(cells []columnValue, placeholders []scalar.Parameter) error {
+		return insert.computeRow(execution, ctx, cells, placeholders)
+	})
+}
+
+// visitValueRows calls visit for each row of VALUES, including those that the template omits.
+func (insert *insertPlan) visitValueRows(execution *Execution, visit func(cells []columnValue, placeholders []scalar.Parameter) error) (err error) {
 	for index := 0; index < len(insert.rows) && err == nil; index++ {
-		err = insert.computeRow(execution, ctx, insert.rows[index], execution.Parameters)
+		err = visit(insert.rows[index], execution.Parameters)
 	}
 	for index := 0; index < execution.RepeatedRowCount && err == nil; index++ {
 		offset := index * (len(execution.RepeatedParameters) / execution.RepeatedRowCount)
-		err = insert.computeRow(execution, ctx, insert.rows[0], execution.RepeatedParameters[offset:])
+		err = visit(insert.rows[0], execution.RepeatedParameters[offset:])
 	}
 	return err
 }

@@ -30,6 +30,8 @@ type insertPlan struct {
 	scope  scope
 	// onDuplicate is nil without ON DUPLICATE KEY UPDATE.
 	onDuplicate *duplicateUpdate
+	// isRowByRow is the exception to computing all rows first. See needsRowByRowInsert.
+	isRowByRow bool
 
 	// deferredRows, unless nil, replaces rows and source, and lookupMethod writes each of them.
 	deferredRows []deferredRow
@@ -79,7 +81,11 @@ func (planner *Planner) planInsert(tree *ast.Insert) (Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	planner.planDeferredInsert(insert, source)
+	if insert.isRowByRow = needsRowByRowInsert(tree); !insert.isRowByRow {
+		planner.planDeferredInsert(insert, source)
+	} else if source != nil {
+		return nil, newAssignedInsertIDError("the query of an INSERT")
+	}
 	return insert, planner.buildInsertPrograms(insert, binder, source)
 }
 

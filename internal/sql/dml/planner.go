@@ -29,6 +29,8 @@ type Planner struct {
 	NewBinder func(resolver scalar.ResolverFunc) *bind.Binder
 	// BuildProgram optimizes a query.
 	BuildProgram func(*plan.Query) (*execute.Program, error)
+	// ReadInsertIDPerRow makes the calls of LAST_INSERT_ID() that are bound afterwards volatile, also in conditions.
+	ReadInsertIDPerRow func()
 	// RequirePrivileges checks privileges now and before each execution.
 	RequirePrivileges func(required account.Privileges, database, name string) error
 	AllowsDeferral    bool

@@ -104,7 +104,7 @@ func (planner *planner) bindSessionFunction(binder *scalar.Binder, call *ast.Fun
 	}
 	bound := scalar.Call{Name: name, Type: function.resultType, Stability: function.stability, Evaluate: function.evaluateCall}
 	if key == (functionKey{"last_insert_id", 0}) {
-		if calls := planner.recordInsertIDRead(); calls.hasAssignment && calls.isOutsideCondition[call] {
+		if calls := planner.recordInsertIDRead(); calls.hasAssignment && (calls.isAlwaysVolatile || calls.isOutsideCondition[call]) {
 			bound.Stability = scalar.Volatile
 		}
 	}

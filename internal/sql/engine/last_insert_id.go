@@ -14,6 +14,8 @@ type insertIDCalls struct {
 	hasAssignment bool
 	// isOutsideCondition has the calls outside WHERE, HAVING and joins. The others stay row-independent, for index lookups.
 	isOutsideCondition map[*ast.FuncExpr]bool
+	// isAlwaysVolatile overrides isOutsideCondition.
+	isAlwaysVolatile bool
 }
 
 // recordInsertIDRead marks the plan as unbatchable if the statement also assigns LAST_INSERT_ID(). It returns the statement's calls.
@@ -37,6 +39,10 @@ func findInsertIDCalls(tree ast.Statement, skipsConditions bool) map[*ast.FuncEx
 			if skipsConditions {
 				return parse.ErrSkipChildren
 			}
+		case *ast.Select:
+			if skipsConditions && node != nil && hasConstantDistinctRow(node) {
+				return parse.ErrSkipChildren
+			}
 		case *ast.FuncExpr:
 			if node != nil && strings.EqualFold(node.Name.String(), "last_insert_id") {
 				calls[node] = true
@@ -45,4 +51,19 @@ func findInsertIDCalls(tree ast.Statement, skipsConditions bool) map[*ast.FuncEx
 		return nil
 	}})
 	return calls
+}
+
+// hasConstantDistinctRow reports whether query is a SELECT DISTINCT whose list reads no column. MySQL evaluates that for one row.
+func hasConstantDistinctRow(query *ast.Select) bool {
+	isConstant := query.QueryOpts.Distinct
+	_ = parse.Walk(&query.SelectExprs, parse.Visitor{Enter: func(node ast.SQLNode) error { // Enter returns no error.
+		switch node := node.(type) {
+		case *ast.ColName, *ast.StarExpr, *ast.Subquery:
+			isConstant = false
+		case *ast.FuncExpr:
+			isConstant = isConstant && (node == nil || strings.EqualFold(node.Name.String(), "last_insert_id"))
+		}
+		return nil
+	}})
+	return isConstant
 }

@@ -223,6 +223,7 @@ func (planner *planner) newWritePlanner() *dml.Planner {
 	return &dml.Planner{
 		Catalog: planner.execution.environment.Transaction.Catalog(), Database: planner.database, AllowsDeferral: !planner.session.engine.disablesOptimizer,
 		NewBinder: planner.newBinder, BuildProgram: planner.buildProgram, RequirePrivileges: planner.requirePrivileges,
+		ReadInsertIDPerRow: func() { planner.recordInsertIDRead().isAlwaysVolatile = true },
 	}
 }
 
