@@ -2,13 +2,12 @@ package sql_test
 
 import (
 	"database/sql"
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 func TestDumpKeepsATableWhoseRowsItCannotInsert(t *testing.T) {
@@ -102,11 +101,7 @@ func TestDumpWithAForbiddenRowKeepsThePresentRows(t *testing.T) {
 	db.SetMaxOpenConns(1)
 	sqltest.ExecuteAll(t, db, creation, "INSERT INTO contracts VALUES (1, 0)", dumpSettings, "DROP TABLE contracts", creation)
 	assertStatementError(t, db, "INSERT INTO contracts VALUES (1, 0), (2, 1)", "Error 1142")
-	var violation error
-	if rowCount := sqltest.QueryText(t, db, "SELECT COUNT(*) FROM contracts"); rowCount != "1" {
-		violation = fmt.Errorf("the table has %s rows, expected 1", rowCount)
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/reload-empties-table-with-policy.md", violation)
+	require.Equal(t, "1", sqltest.QueryText(t, db, "SELECT COUNT(*) FROM contracts"))
 }
 
 func TestDumpDropsADatabaseWhileNoneIsSelected(t *testing.T) {
@@ -149,11 +144,7 @@ func TestReplacingDumpWithoutDeleteKeepsThePresentRows(t *testing.T) {
 	loader.SetMaxOpenConns(1)
 	sqltest.ExecuteAll(t, loader, dumpSettings, "DROP TABLE items", creation)
 	assertStatementError(t, loader, "REPLACE INTO items VALUES (1)", "Error 1142")
-	var violation error
-	if rowCount := sqltest.QueryText(t, admin, "SELECT COUNT(*) FROM items"); rowCount != "1" {
-		violation = fmt.Errorf("the table has %s rows, expected 1", rowCount)
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/reload-empties-table-with-policy.md", violation)
+	require.Equal(t, "1", sqltest.QueryText(t, admin, "SELECT COUNT(*) FROM items"))
 }
 
 func TestPlaceholderViewOfADumpCannotBeRead(t *testing.T) {
@@ -188,4 +179,51 @@ func TestPlaceholderViewOfADumpCannotBeRead(t *testing.T) {
 		}
 		sqltest.ExecuteAll(t, db, "DROP VIEW totals, doubled")
 	}
+}
+
+func TestRefusedReloadRestoresEveryValueAndTheTablesThatItDidNotReach(t *testing.T) {
+	const selectAll = "SELECT id, HEX(data), label, size + 0, flags, document, created, ratio, bits + 0, price FROM shop.items ORDER BY id"
+	db := sqltest.NewNetwork(t, func(limits *proof.Limits) { limits.MaxTransactionWrites = 40 }).StartNode(1, nil).OpenDB("")
+	db.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, db, "CREATE DATABASE shop POLICY (SELECT BY ALL)", "USE shop", "SET time_zone = 'Europe/Berlin', sql_mode = 'NO_AUTO_VALUE_ON_ZERO'",
+		"CREATE TABLE items (id INT AUTO_INCREMENT PRIMARY KEY, data BLOB, label TEXT, size ENUM('2', '1'), flags SET('a', 'b'), document JSON, created TIMESTAMP(6) NULL, "+
+			"ratio FLOAT, bits BIT(9), price DECIMAL(9, 2))", "INSERT INTO items (id) VALUES "+formatTuples("(%d + 10)", 25),
+		`INSERT INTO items VALUES (0, X'ff00', 'é', '1', 'a,b', '{"a": [1.50, "x"]}', '2026-10-25 02:30:00.5+01:00', 1.2345678, 300, 1.50)`,
+		"CREATE TABLE notes (item INT, FOREIGN KEY (item) REFERENCES items (id))", "INSERT INTO notes VALUES (0), (0)", "CREATE TABLE areas (id INT)")
+	expected, definition := sqltest.QueryText(t, db, selectAll), sqltest.QueryText(t, db, "SHOW CREATE TABLE notes")
+	for _, dump := range [][]string{
+		{"DROP TABLE items", "CREATE TABLE items (id INT, UNKNOWN SYNTAX)"},
+		{"DROP TABLE items", "CREATE TABLE items (id INT PRIMARY KEY)", "LOCK TABLES items WRITE", "SET autocommit = 0", "INSERT INTO items VALUES (1)", "INSERT INTO items VALUES (1)"},
+		{
+			"DROP DATABASE shop", "CREATE DATABASE shop POLICY (SELECT BY ALL)", "USE shop", "CREATE TABLE areas (id INT)", "INSERT INTO areas VALUES (7)", "DROP TABLE IF EXISTS items",
+			"CREATE TABLE items (id INT PRIMARY KEY)", "INSERT INTO items VALUES (1)", "INSERT INTO shop.items VALUES (1)",
+		},
+	} {
+		sqltest.ExecuteAll(t, db, dumpSettings)
+		sqltest.ExecuteAll(t, db, dump[:len(dump)-1]...)
+		assertStatementError(t, db, dump[len(dump)-1], "Table `shop`.`items` has been restored")
+		assertStatementError(t, db, "INSERT INTO items (id) VALUES (2)", "Error 1568")
+		sqltest.ExecuteAll(t, db, "UNLOCK TABLES", "SET autocommit = 1, unique_checks = 1, foreign_key_checks = 1")
+		require.Equal(t, expected, sqltest.QueryText(t, db, selectAll), dump)
+		require.Equal(t, definition, sqltest.QueryText(t, db, "SHOW CREATE TABLE notes"))
+		require.Equal(t, "0,0", sqltest.QueryText(t, db, "SELECT item FROM notes"))
+	}
+	require.Equal(t, "7", sqltest.QueryText(t, db, "SELECT id FROM areas"))
+}
+
+func TestRefusalRestoresNoTableThatWasLoadedOrThatAnotherSessionWrote(t *testing.T) {
+	const creation = "CREATE TABLE items (id INT PRIMARY KEY)"
+	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
+	db, other := node.OpenDB(""), node.OpenDB("")
+	db.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, db, creation, "INSERT INTO items VALUES (1)", "CREATE TABLE obsolete (id INT)", dumpSettings,
+		"DROP TABLE obsolete, items", creation, "INSERT INTO items VALUES (2)", "UNLOCK TABLES")
+	assertStatementError(t, db, "INSERT INTO items VALUES (2)", "Error 1062")
+	require.Equal(t, "2", sqltest.QueryText(t, other, "SELECT id FROM items"))
+
+	sqltest.ExecuteAll(t, db, "DROP TABLE items", creation)
+	sqltest.ExecuteAll(t, other, "INSERT INTO items VALUES (3)")
+	assertStatementError(t, db, "INSERT INTO items VALUES (3)", "could not be restored, and its earlier rows are at height")
+	require.Equal(t, "3", sqltest.QueryText(t, other, "SELECT id FROM items"))
+	assertStatementError(t, other, "SELECT * FROM obsolete", "Error 1146")
 }

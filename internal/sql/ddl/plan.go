@@ -57,6 +57,8 @@ type Plan struct {
 	// CopiedSchema is the source of CREATE TABLE ... LIKE, or nil. The transaction must record its read.
 	CopiedSchema *table.Schema
 	Notes        []*sqlerror.Error
+	// ReloadedTables are those that a dump drops, and that the session could create and fill again.
+	ReloadedTables []*table.Schema
 	// Table is the table that the statement creates or alters.
 	Table Name
 	// NextAutoIncrement, unless 0, is the lowest value that Table may generate afterwards.

@@ -29,6 +29,7 @@ func (planner *planner) checkReload(current *table.Schema) error {
 	if err == nil {
 		err = planner.CheckReinsertion(current, recreated)
 	}
+	planner.ReloadedTables = append(planner.ReloadedTables, current)
 	return explainRefusedDrop("Table", current.Name, err)
 }
 

@@ -215,7 +215,7 @@ func (run *batchRun) visitKeys(snapshot *state.Snapshot) error {
 	environment.IsSerial = true
 	_, err = planned.query.Run(environment, func(values []table.Value) error {
 		for position, value := range values {
-			run.keys = append(run.keys, newKeyParameter(&execution.ctx, &columns[position].Value.Type, value))
+			run.keys = append(run.keys, newColumnParameter(&execution.ctx, &columns[position].Value.Type, value))
 		}
 		if len(run.keys) < run.batch.RowCount*len(run.keyColumns) {
 			return nil
@@ -233,9 +233,10 @@ func hasVolatileExpression(root plan.Node) (isVolatile bool) {
 	return isVolatile
 }
 
-// newKeyParameter returns an argument that equals a value of a key column.
-func newKeyParameter(ctx *scalar.Context, valueType *scalar.Type, value table.Value) scalar.Parameter {
+// newColumnParameter returns an argument that equals a value of a key column.
+func newColumnParameter(ctx *scalar.Context, valueType *scalar.Type, value table.Value) scalar.Parameter {
 	switch {
+	case value.IsNull():
 	case valueType.IsBinaryString():
 		return scalar.Parameter{Value: value.Clone(), Form: scalar.FormBinary}
 	case value.IsFloat():

@@ -58,6 +58,8 @@ func (session *Session) executeDDL(statement *parse.Statement) error {
 	if err := session.waitForJob(commit); err != nil {
 		return err
 	}
+	_, isOfDatabase := statement.Tree.(*ast.DBDDL)
+	session.recordReloadedTables(planned, commit, isOfDatabase)
 	session.recordUnvalidatedTables(planned)
 	return session.warnOfUnappliedAutoIncrement(planned)
 }

@@ -62,6 +62,7 @@ type sessionState struct {
 	last               lastTransaction
 	namedStatements    map[string]*preparedStatement
 	namedStatementSize int
+	reloadedTables     []*reloadedTable
 	// unvalidatedTables are those of recordUnvalidatedTables.
 	unvalidatedTables []ddl.Name
 	// hasAppliedHints says that the running statement's transaction hints, if any, have taken effect.
@@ -152,6 +153,9 @@ func (session *Session) startStatement(text string) {
 
 // finishStatement ends a statement whose result is err, and returns the error for the client.
 func (session *Session) finishStatement(err error) error {
+	if len(session.reloadedTables) > 0 {
+		err = session.trackReload(session.process.text, err)
+	}
 	session.updateIdempotencyKey(session.process.text, err)
 	session.updateAdmission()
 	session.process.finishStatement()

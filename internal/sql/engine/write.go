@@ -9,7 +9,9 @@ import (
 
 // dispatchWrite runs a client's write statement in one transaction or in several.
 func (execution *execution) dispatchWrite(cached *statement) (dml.Result, error) {
-	if cached.parsed.Batch == nil && !execution.isOversizedDumpInsert() {
+	if err := execution.session.checkFailedReload(execution.session.process.text); err != nil {
+		return dml.Result{}, err
+	} else if cached.parsed.Batch == nil && !execution.isOversizedDumpInsert() {
 		return execution.executeWrite(cached)
 	}
 	activeCommitCount := execution.session.engine.activeCommitCount

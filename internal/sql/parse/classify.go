@@ -126,3 +126,26 @@ func RedactFirstStatement(text string, options Options) string {
 	}
 	return text
 }
+
+// FindLoadedTable returns the table of a CREATE TABLE, INSERT or REPLACE, whose remainder may be invalid. name is empty for another statement.
+func FindLoadedTable(text string, options Options) (database, name string) {
+	cursor := newCursor(text, options)
+	if cursor.accept("CREATE TABLE") {
+		cursor.accept("IF NOT EXISTS")
+	} else if cursor.accept("INSERT") || cursor.accept("REPLACE") {
+		for cursor.current.matchesAny("LOW_PRIORITY", "DELAYED", "HIGH_PRIORITY", "IGNORE", "INTO") {
+			cursor.advance()
+		}
+	} else {
+		return "", ""
+	}
+	if name = cursor.readName(); cursor.accept(".") {
+		return name, cursor.readName()
+	}
+	return "", name
+}
+
+// StartsWithKeyword reports whether the first token of text is one of keywords.
+func StartsWithKeyword(text string, keywords ...string) bool {
+	return newCursor(text, Options{}).current.matchesAny(keywords...)
+}

@@ -1,0 +1,184 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
+	"github.com/vinterhall/vinterdb/internal/sql/ddl"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/sql/template"
+	"github.com/vinterhall/vinterdb/internal/sql/variable"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// reloadedTable is a table that a dump has dropped, until the dump has moved on from its definition and rows.
+// If one of those is refused, the session restores the table from the history.
+type reloadedTable struct {
+	name ddl.Name
+	// commit is the DROP, and nextAutoIncrement the counter before it.
+	commit            Commit
+	nextAutoIncrement uint64
+	// isOfDatabase says that the whole database was dropped.
+	isOfDatabase bool
+	// writtenRowCount bounds the row versions that the session has added since it created the table.
+	writtenRowCount      uint64
+	isCreated, hasFailed bool
+}
+
+func (reloaded *reloadedTable) hasName(name ddl.Name) bool {
+	return table.FoldName(reloaded.name.Database) == table.FoldName(name.Database) && table.FoldName(reloaded.name.Table) == table.FoldName(name.Table)
+}
+
+// recordReloadedTables follows the commit of planned.
+func (session *Session) recordReloadedTables(planned *ddl.Plan, commit Commit, isOfDatabase bool) {
+	for _, schema := range planned.ReloadedTables {
+		added := &reloadedTable{name: ddl.Name{Database: schema.Database, Table: schema.Name}, commit: commit, isOfDatabase: isOfDatabase}
+		added.nextAutoIncrement, _ = session.engine.node.PeekAutoIncrement(schema.ID) // Without it, the restored rows determine the counter.
+		session.reloadedTables = append(slices.DeleteFunc(session.reloadedTables, func(other *reloadedTable) bool { return other.hasName(added.name) }), added)
+	}
+}
+
+// findReloadedTable returns nil unless text creates or fills one of session.reloadedTables.
+func (session *Session) findReloadedTable(text string) *reloadedTable {
+	if len(session.reloadedTables) == 0 {
+		return nil
+	}
+	database, name := parse.FindLoadedTable(text, session.parserOptions)
+	for _, reloaded := range session.reloadedTables {
+		if reloaded.hasName(ddl.Name{Database: cmp.Or(database, session.database), Table: name}) {
+			return reloaded
+		}
+	}
+	return nil
+}
+
+// checkFailedReload keeps a client that continues after errors from adding the rest of a dump's rows to the restored ones.
+func (session *Session) checkFailedReload(text string) error {
+	if reloaded := session.findReloadedTable(text); reloaded != nil && reloaded.hasFailed {
+		return sqlerror.NewError(sqlerror.CodeTransactionInProgress, "The load of table %s has failed. Drop the table again, or SET unique_checks = 1 to write to it", reloaded.name)
+	}
+	return nil
+}
+
+// trackReload follows the statement text, whose result is cause, and returns the error for the client.
+func (session *Session) trackReload(text string, cause error) error {
+	target := session.findReloadedTable(text)
+	switch {
+	case !session.isLoadingDump():
+		session.reloadedTables = nil
+	case session.statement.isPrepare:
+	case cause == nil && target != nil:
+		target.isCreated, target.writtenRowCount = true, target.writtenRowCount+uint64(max(session.affectedRowCount, 0))
+	case cause == nil && !parse.StartsWithKeyword(text, "SET", "LOCK", "ALTER", "BEGIN", "START"):
+		session.reloadedTables = slices.DeleteFunc(session.reloadedTables, func(other *reloadedTable) bool { return other.isCreated })
+	case cause != nil && target != nil && !target.hasFailed && !isAttemptError(cause) && session.idempotency.key == "":
+		return session.restoreAfterRefusal(target, clienterror.Build(cause))
+	}
+	return cause
+}
+
+// restoreAfterRefusal restores failed and, if its database was dropped, the other tables that the dump has not reached.
+func (session *Session) restoreAfterRefusal(failed *reloadedTable, cause *sqlerror.Error) error {
+	session.Rollback()
+	var outcomes []string
+	for _, reloaded := range session.reloadedTables {
+		if reloaded != failed && (reloaded.isCreated || !reloaded.isOfDatabase || reloaded.commit != failed.commit) {
+			continue
+		} else if err := session.restoreTable(reloaded); err != nil {
+			outcomes = append(outcomes, fmt.Sprintf("Table %s could not be restored, and its earlier rows are at height %d: %s", reloaded.name, reloaded.commit.Height-1, clienterror.Build(err).Message))
+		} else if reloaded == failed {
+			outcomes = append(outcomes, fmt.Sprintf("Table %s has been restored to its state before the dump dropped it", reloaded.name))
+		}
+	}
+	failed.isCreated, failed.hasFailed = true, true
+	session.reloadedTables = []*reloadedTable{failed}
+	return sqlerror.NewError(cause.Code, "%.512s. %s", cause.Message, strings.Join(outcomes, ". "))
+}
+
+// restoreTable runs with the session's privileges, which ddl.Plan.ReloadedTables shows to suffice.
+func (session *Session) restoreTable(reloaded *reloadedTable) error {
+	store, name := session.engine.node.Store(), reloaded.name
+	earlier, err := loadSnapshot(session.Context(), store, reloaded.commit.Height-1)
+	if err != nil {
+		return err
+	}
+	schema, err := ddl.FindSchema(earlier.Catalog(), name)
+	if err != nil {
+		return err
+	}
+	saved, database := session.sessionState, session.database
+	defer func() { session.sessionState, session.database = saved, database }()
+	session.sessionState, session.database = sessionState{settings: saved.settings}, name.Database
+	session.values = maps.Clone(saved.values)
+	session.isAutocommit, session.keepsZeroAutoIncrement, session.timeZone = true, true, time.UTC
+
+	if loaded := store.Snapshot().Catalog().FindSchema(name.Database, name.Table); loaded != nil {
+		if !reloaded.isCreated || uint64(store.Snapshot().VersionCount(loaded.ID)) > reloaded.writtenRowCount {
+			return sqlerror.NewError(sqlerror.CodeConflict, "another session has created or written the table since")
+		}
+		session.values[variable.UniqueChecks] = table.NewBool(true) // A dump's DROP would refuse a table that cannot be filled.
+		if err := session.executeInternalDDL(fmt.Sprint("DROP TABLE ", name)); err != nil {
+			return err
+		}
+		session.values[variable.UniqueChecks] = table.NewBool(false)
+	}
+	if err := session.executeInternalDDL(ddl.FormatCreateTable(schema, earlier.Catalog(), session.engine.getMembership(), reloaded.nextAutoIncrement, time.UTC)); err != nil {
+		return err
+	}
+	if len(schema.ForeignKeys) > 0 && !slices.Contains(saved.unvalidatedTables, name) {
+		saved.unvalidatedTables = append(saved.unvalidatedTables, name)
+	}
+	return session.copyRows(earlier, schema)
+}
+
+// copyRows inserts the rows that schema has in source into the present table of that name.
+func (session *Session) copyRows(source *state.Snapshot, schema *table.Schema) error {
+	var names []string
+	for _, column := range schema.Columns {
+		if !column.Hidden {
+			names = append(names, parse.QuoteIdentifier(column.Name))
+		}
+	}
+	parsed, err := parse.Parse(fmt.Sprintf("INSERT INTO %s (%s) VALUES (?%s)", parse.QuoteIdentifier(schema.Name), strings.Join(names, ","), strings.Repeat(",?", len(names)-1)), parse.Options{})
+	if err != nil {
+		return err
+	}
+	insert, series, limits := newStatement(schema.Database, parsed, nil), transactionSeries{session: session}, &session.engine.getMembership().Limits
+	rows, ctx := source.Scan(schema.ID, state.Range{Index: table.PrimaryIndex}), scalar.Context{Statement: &scalar.Statement{Zone: time.UTC}}
+	defer rows.Close()
+	values := make([]table.Value, len(schema.Columns))
+	for hasRow := rows.Next(); hasRow; {
+		var cells []scalar.Parameter
+		for size := 0; hasRow && !isRestoredChunkFull(limits, len(cells)/len(names), size); hasRow = rows.Next() {
+			data := slices.Clone(rows.Row().Data) // The values alias it.
+			if err := schema.DecodeRow(values, data); err != nil {
+				return err
+			}
+			for ordinal := range schema.Columns {
+				if column := &schema.Columns[ordinal]; !column.Hidden {
+					cells = append(cells, newColumnParameter(&ctx, new(scalar.NewColumnType(column)), values[ordinal]))
+				}
+			}
+			size += len(data)
+		}
+		chunk := template.Template{Parameters: cells[:len(names)], RepeatedParameters: cells[len(names):], RepeatedRowCount: len(cells)/len(names) - 1}
+		if err := series.commitStatement(insert, chunk); err != nil {
+			return err
+		}
+	}
+	return rows.Err()
+}
+
+// isRestoredChunkFull leaves room in the transaction for one more row and for the checks of foreign keys.
+func isRestoredChunkFull(limits *proof.Limits, rowCount, size int) bool {
+	return rowCount >= min(dumpRowCount, max(limits.MaxTransactionWrites/4, 1)) || size > (limits.MaxTransactionBytes-limits.MaxRowBytes)/4
+}
