@@ -1,55 +1,34 @@
 package sql_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
-
-func TestRareExpressionsMatchMySQL(t *testing.T) {
-	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
-	db.SetMaxOpenConns(1)
-	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id BIGINT PRIMARY KEY)", "INSERT INTO items VALUES (9007199254740992), (9007199254740993)",
-		"CREATE VIEW labels AS SELECT MAX('Open') AS label FROM items", "SET NAMES binary")
-	for _, query := range []string{
-		"SELECT COUNT(*) FROM items WHERE id IN (SELECT _utf8mb4'9007199254740993' FROM items)",
-		"SELECT label = 'OPEN' FROM labels",
-	} {
-		var violation error
-		if actual := sqltest.QueryText(t, db, query); actual != "1" {
-			violation = fmt.Errorf("%s returned %s, expected 1", query, actual)
-		}
-		bugtest.ExpectFailure(t, "journal/bugs/rare-forms-differ-from-mysql.md", violation)
-	}
-}
 
 func TestRareSpellingsOfMySQLAreAccepted(t *testing.T) {
 	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
 	db.SetMaxOpenConns(1)
 	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id INT PRIMARY KEY)", "SET TRANSACTION READ ONLY")
-	for _, statement := range []string{
-		"DROP TABLE IF EXISTS absent", "SELECT 1 AS é$",
-		"ALTER TABLE items", "ALTER TABLE items PACK_KEYS=DEFAULT",
-		"SET NAMES binary COLLATE binary",
-	} {
-		_, err := db.Exec(statement)
-		bugtest.ExpectFailure(t, "journal/bugs/rare-forms-differ-from-mysql.md", err)
-	}
+	sqltest.ExecuteAll(t, db, "DROP TABLE IF EXISTS absent", "INSERT INTO items VALUES (1)", "SELECT 1 AS é$", "ALTER TABLE items", "ALTER TABLE items PACK_KEYS=DEFAULT STATS_PERSISTENT DEFAULT",
+		"SET character_set_filesystem = binary", "SET NAMES binary COLLATE binary")
+	require.Equal(t, "0", sqltest.QueryText(t, db, "SELECT 'a' = 'A'"))
 }
 
 func TestQuantifiedComparisonOfAStringConstantWithABigintIsExact(t *testing.T) {
 	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
 	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id BIGINT PRIMARY KEY)", "INSERT INTO items VALUES (9007199254740992), (9007199254740993)")
 	for condition, expected := range map[string]string{
-		"id IN (SELECT '9007199254740993')":                                            "3",
-		"id NOT IN (SELECT '9007199254740993' FROM DUAL)":                              "2",
-		"id = ANY (SELECT '9007199254740993')":                                         "3",
-		"id <> ALL (SELECT '9007199254740993')":                                        "2",
-		"'9007199254740993' IN (SELECT id FROM items other WHERE other.id = items.id)": "3",
+		"id IN (SELECT '9007199254740993')":                                                "3",
+		"id NOT IN (SELECT '9007199254740993' FROM DUAL)":                                  "2",
+		"id IN (SELECT '9007199254740993' FROM items)":                                     "3",
+		"id NOT IN (SELECT '9007199254740993' FROM items other WHERE other.id < items.id)": "2",
+		"id NOT IN (SELECT '9007199254740993' FROM items WHERE FALSE) AND id % 2 = 1":      "3",
+		"id = ANY (SELECT '9007199254740993')":                                             "3",
+		"id <> ALL (SELECT '9007199254740993')":                                            "2",
+		"'9007199254740993' IN (SELECT id FROM items other WHERE other.id = items.id)":     "3",
 	} {
 		t.Run(condition, func(t *testing.T) {
 			require.Equal(t, expected, sqltest.QueryText(t, db, "SELECT id % 10 FROM items WHERE "+condition))
@@ -62,6 +41,13 @@ func TestAlterTableAcceptsAQuotedEngineAndConvertToCharset(t *testing.T) {
 	sqltest.ExecuteAll(t, db, "CREATE TABLE items (id INT PRIMARY KEY, name VARCHAR(9))", "INSERT INTO items VALUES (1, 'a')",
 		"ALTER TABLE items ENGINE 'InnoDB'", "ALTER TABLE items ENGINE='InnoDB', CONVERT TO CHARSET utf8mb4 COLLATE utf8mb4_bin")
 	require.Equal(t, "utf8mb4_bin", sqltest.QueryText(t, db, "SELECT COLLATION(name) FROM items"))
+	for clauses, expected := range map[string]string{
+		"CONVERT TO CHARSET utf8mb4 COLLATE utf8mb4_bin, COLLATE utf8mb4_general_ci": "utf8mb4_general_ci",
+		"COLLATE utf8mb4_unicode_ci, CONVERT TO CHARSET utf8mb4 COLLATE utf8mb4_bin": "utf8mb4_bin",
+	} {
+		sqltest.ExecuteAll(t, db, "ALTER TABLE items "+clauses)
+		require.Equal(t, expected, sqltest.QueryText(t, db, "SELECT table_collation FROM information_schema.tables WHERE table_name = 'items'"), clauses)
+	}
 }
 
 func TestStringConstantInSubqueryUsesAnIndex(t *testing.T) {

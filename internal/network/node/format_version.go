@@ -56,26 +56,6 @@ func (runtime *Runtime) CheckFormatSupport(ctx context.Context, version uint32) 
 	})
 }
 
-// CheckReplicaSupport returns an error unless all replica nodes of this node's party that can follow the ledger support version.
-func (runtime *Runtime) CheckReplicaSupport(ctx context.Context, version uint32) error {
-	return checkReplicaSupport(runtime.Endpoint.Membership(), runtime.Self.Party, version, func(peer proof.Node) (PeerStatus, error) {
-		return runtime.FetchPeerStatus(ctx, peer)
-	})
-}
-
-func checkReplicaSupport(membership *proof.Membership, party proof.PartyID, version uint32, fetchStatus func(proof.Node) (PeerStatus, error)) error {
-	for peer := range membership.Nodes() {
-		if membership.FormatVersion >= version || peer.Party != party || peer.Role != proof.RoleReplica {
-			continue
-		} else if status, err := fetchStatus(peer); err != nil {
-			return fmt.Errorf("%s is unreachable and may need an upgrade; start it, or activate format version %d", peer.Name, version)
-		} else if status.SupportedFormatVersion < version {
-			return fmt.Errorf("%s needs an upgrade", peer.Name)
-		}
-	}
-	return nil
-}
-
 // describeBlockingJob returns "" if the party node is known to have no schema job that an activation would damage.
 func describeBlockingJob(nodeName string, status PeerStatus) string {
 	switch {

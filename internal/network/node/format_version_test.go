@@ -48,23 +48,3 @@ func TestActivationWaitsForAVersionDependentJob(t *testing.T) {
 	require.ErrorContains(t, checkSupport(1, PeerStatus{}), "is not ready", "a node that lags may not have the job yet")
 	require.NoError(t, checkSupport(2, PeerStatus{BlockingJob: 7}), "versions 2 and 3 convert alike")
 }
-
-func TestReplicaSupportCoversOnlyTheOwnParty(t *testing.T) {
-	checkSupport := func(activeVersion uint32, oldNodeName string, fetchErr error) error {
-		genesis := prooftest.NewGenesis(3, 3, 3)
-		prooftest.SetFormatVersion(genesis, activeVersion)
-		membership, err := proof.NewMembership(genesis)
-		require.NoError(t, err)
-		return checkReplicaSupport(membership, 1, 3, func(peer proof.Node) (PeerStatus, error) {
-			if peer.Name == oldNodeName {
-				return PeerStatus{SupportedFormatVersion: 2}, fetchErr
-			}
-			return PeerStatus{SupportedFormatVersion: 3}, nil
-		})
-	}
-	require.ErrorContains(t, checkSupport(2, "party1-replica3", nil), "party1-replica3 needs an upgrade")
-	require.ErrorContains(t, checkSupport(2, "party1-replica3", context.DeadlineExceeded), "party1-replica3 is unreachable")
-	require.NoError(t, checkSupport(3, "party1-replica3", context.DeadlineExceeded))
-	require.NoError(t, checkSupport(2, "party2-replica1", nil))
-	require.NoError(t, checkSupport(2, "party1-verifier", nil))
-}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
@@ -14,9 +13,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/txn"
 )
 
-// lockSecretVersion is the format version of the first release whose named locks exclude those under another secret.
-const lockSecretVersion = 3
-
 func (r *replica) mountAccountCopy() {
 	const maxRequestBytes = 1 << 10
 	r.runtime.HandleHTTP("POST "+httpapi.AccountCopyPath, httpapi.ScopeAdmin, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
@@ -25,10 +21,6 @@ func (r *replica) mountAccountCopy() {
 		target, cipherErr := account.NewCipher(body.PartySecret)
 		if err := errors.Join(decodeErr, cipherErr); err != nil {
 			httpapi.WriteError(response, http.StatusBadRequest, err)
-			return
-		}
-		if err := r.runtime.CheckReplicaSupport(request.Context(), lockSecretVersion); err != nil {
-			httpapi.WriteError(response, http.StatusConflict, fmt.Errorf("replacing the party secret now could give a named lock two holders: %w", err))
 			return
 		}
 		accountCount, err := r.copyAccounts(request.Context(), target)

@@ -136,7 +136,15 @@ func (block *Block) bindQuantifiedComparison(source *ast.ComparisonExpr) (*scala
 	if constant := findSelectedString(query, bound); constant != nil && needsExactEquality(operator, left) {
 		return scalar.NewComparison(operators.operator, left, constant)
 	}
-	comparison, err := block.binder.compareWithAny(left, operator, bound)
+	var comparison *scalar.Expr
+	if constant := bound.onlyItem; constant != nil && isRowIndependentString(constant) && needsExactEquality(operator, left) {
+		// Every row has the same value, which a slot would make a double.
+		if comparison, err = scalar.NewComparison(operator, left, constant); err == nil {
+			comparison = scalar.NewAnd((&plan.Subquery{Kind: plan.SubqueryExists, Input: bound.node}).NewExpressions()[0], comparison)
+		}
+	} else {
+		comparison, err = block.binder.compareWithAny(left, operator, bound)
+	}
 	if err == nil && isAll {
 		comparison = scalar.NewNot(comparison)
 	}

@@ -228,14 +228,14 @@ func (editor *tableEditor) resolveCollationClause(clause ast.AlterCollationSpec)
 	return editor.chooseRevision(named, table.CollationBinary), err
 }
 
-// changeDefaultCollation applies the options CHARACTER SET and COLLATE or, without them, those of CONVERT TO.
+// changeDefaultCollation applies the options CHARACTER SET and COLLATE, or a CONVERT TO that none of them follows.
 func (editor *tableEditor) changeDefaultCollation(clauses []*ast.DDL) (err error) {
 	var options, conversion ast.AlterCollationSpec
 	for _, clause := range clauses {
 		switch option := clause.AlterCollationSpec; option {
 		case nil:
 		case editor.statement.Conversion:
-			conversion = *option
+			options, conversion = ast.AlterCollationSpec{}, *option
 		default:
 			options.CharacterSet, options.Collation = cmp.Or(option.CharacterSet, options.CharacterSet), cmp.Or(option.Collation, options.Collation)
 		}

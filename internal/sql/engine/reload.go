@@ -122,7 +122,7 @@ func (session *Session) restoreTable(reloaded *reloadedTable) error {
 	session.isAutocommit, session.keepsZeroAutoIncrement, session.timeZone = true, true, time.UTC
 
 	if loaded := store.Snapshot().Catalog().FindSchema(name.Database, name.Table); loaded != nil {
-		if !reloaded.isCreated || uint64(store.Snapshot().VersionCount(loaded.ID)) > reloaded.writtenRowCount {
+		if !reloaded.isCreated || store.Snapshot().VersionCount(loaded.ID) > reloaded.writtenRowCount {
 			return sqlerror.NewError(sqlerror.CodeConflict, "another session has created or written the table since")
 		}
 		session.values[variable.UniqueChecks] = table.NewBool(true) // A dump's DROP would refuse a table that cannot be filled.

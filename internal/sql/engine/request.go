@@ -128,6 +128,7 @@ func (execution *execution) executeStandaloneRequest(cached *statement, run func
 	if err := execution.session.commitImplicitly(); err != nil {
 		return err
 	}
+	execution.session.accessMode = "" // As in MySQL, the implicit commit ends the effect of SET TRANSACTION.
 	_, err := execution.executeRequest(cached, nil, func() (dml.Result, error) { return dml.Result{}, run() })
 	return err
 }

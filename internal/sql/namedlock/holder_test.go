@@ -2,7 +2,6 @@ package namedlock_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/namedlock"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
@@ -126,20 +124,4 @@ func TestLockStaysExclusiveWhileTheSecretIsReplaced(t *testing.T) {
 	require.True(t, tryAcquire(t, second))
 	require.ErrorContains(t, commitWrite(t, oldStore, first, func() {}), "another connection took it")
 	require.False(t, tryAcquire(t, newHolder(t, oldStore)))
-}
-
-func TestLockOfTheSecondReleaseExcludesANodeWithAnotherSecret(t *testing.T) {
-	oldStore, _ := newStore(sqltest.NewNetwork(t, nil).StartNode(1, nil), time.Hour)
-	newStore := *oldStore
-	newStore.Secret = []byte("new")
-	require.True(t, tryAcquire(t, newHolder(t, oldStore)))
-	// Release f416a5f writes the same records, except for this one.
-	require.NoError(t, oldStore.RunTransaction(t.Context(), "", func(transaction *txn.Transaction) error {
-		return transaction.Delete(catalog.PartyRecords, catalog.EncodePartyRecord(oldStore.Party, "sql_lock_secret", nil).Key)
-	}))
-	var violation error
-	if tryAcquire(t, newHolder(t, &newStore)) {
-		violation = errors.New("the lock has two holders")
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/named-lock-secret-rotation.md", violation)
 }

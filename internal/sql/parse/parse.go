@@ -202,8 +202,10 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 		case beforePrevious.matches("names") && first.matches("set") && current.matches("collate"):
 			// The grammar discards the collation of SET NAMES.
 			edits = append(edits, edit{current.offset, current.getEnd(), ", collation_connection ="})
+		case first.matches("set") && previous.matches("collate") && current.matches("binary"):
+			edits = append(edits, edit{current.offset, current.getEnd(), "'binary'"})
 		case first.matches("set") && (previous.text != "@" || beforePrevious.text == "@") &&
-			current.matchesAny("character_set_client", "character_set_connection", "character_set_results", "collation_connection"):
+			current.matchesAny("character_set_client", "character_set_connection", "character_set_results", "character_set_filesystem", "collation_connection"):
 			edits = quoteAssignedBinary(edits, lexer)
 		case previous.matches("for") && current.matches("share"):
 			edits = append(edits, edit{previous.offset, previous.getEnd(), "LOCK IN"}, edit{current.getEnd(), current.getEnd(), " MODE"})

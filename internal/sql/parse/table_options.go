@@ -17,6 +17,9 @@ func (statement *Statement) separateTableOptions(options Options) {
 		cursor.advance()
 	}
 	edits := appendOptionEdits(nil, *cursor)
+	if cursor.isAtEnd() { // The grammar needs a clause, and this one has no effect.
+		edits = append(edits, edit{len(statement.Text), len(statement.Text), " ENGINE = InnoDB"})
+	}
 	for depth := 0; !cursor.isAtEnd(); {
 		switch symbol := cursor.advance().text; {
 		case symbol == "(":
@@ -50,6 +53,8 @@ func appendOptionEdits(edits []edit, lookahead cursor) []edit {
 		}
 		if value := skipOptionValue(&lookahead); name.matches("engine") && value.kind == tokenString {
 			edits = append(edits, edit{value.offset, value.getEnd(), " " + QuoteIdentifier(unquote(value))})
+		} else if value.matches("default") && name.matchesAny("pack_keys", "stats_auto_recalc", "stats_persistent", "stats_sample_pages") {
+			edits = append(edits, edit{value.offset, value.getEnd(), "1"}) // These options are ignored.
 		}
 		if name.matchesAny("charset", "character") && lookahead.accept("COLLATE") {
 			skipOptionValue(&lookahead)

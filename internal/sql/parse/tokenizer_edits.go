@@ -1,6 +1,9 @@
 package parse
 
-import "strings"
+import (
+	"strings"
+	"unicode/utf8"
+)
 
 // The limits count the tokens of the lexer, so the library's tokenizer must read the same tokens. The edits in
 // this file remove or refuse the text that it reads differently.
@@ -37,6 +40,9 @@ func (editor *tokenizerEditor) visitToken(beforePrevious, previous, current toke
 	isAdjacent, isQuoted := separator == "", current.kind == tokenString || current.kind == tokenQuotedIdentifier
 	continuesName := editor.isInSystemVariable && (current.kind != tokenSymbol || current.text == ".")
 	editor.isInSystemVariable = isAdjacent && (continuesName || previous.text == "@" && current.text == "@")
+	if current.kind == tokenWord && previous.text != "@" && !editor.isInSystemVariable && hasDollarAfterNonASCII(current.text) {
+		editor.replaceToken(current, QuoteIdentifier(current.text))
+	}
 	if !isQuoted {
 		return nil
 	}
@@ -69,4 +75,9 @@ func (editor *tokenizerEditor) editQuotedName(name token, content string, canBeH
 		return newExpectationError(name, "a variable name of ASCII letters, digits, spaces, underscores and periods")
 	}
 	return nil
+}
+
+// hasDollarAfterNonASCII reports whether word is an identifier that the tokenizer would end at its dollar sign.
+func hasDollarAfterNonASCII(word string) bool {
+	return word[0] >= utf8.RuneSelf && strings.Contains(word, "$")
 }
