@@ -44,15 +44,18 @@ func (entries *entryIterator) open(store *Store, space lsm.Space, bounds Range, 
 	entries.isReverse, entries.isLazy = bounds.IsReverse, bounds.isLazy
 	for {
 		layers := store.layers.Load()
-		previous, needsLSM := layers.chooseSources(store, space, bounds, height)
-		entries.trees = [sourceLive]*overlay.Tree{layers.active.getTree(space), previous}
+		if !bounds.isOccasional {
+			store.getScanHistory(space).recordScan(layers.active)
+		}
+		previous, needsLSM, needsDead := layers.chooseSources(store, space, bounds, height)
+		entries.trees = [sourceLive]*overlay.Tree{layers.active.getChanges(space).BuildTree(), previous}
 		entries.seekOverlays(bounds.Lower, bounds.Upper)
 		selection := sortedrun.Selection{Lower: bounds.Lower, Upper: bounds.Upper, IsReverse: bounds.IsReverse}
 		if needsLSM {
 			entries.stored[sourceLive], entries.err = store.lsm.Scan(space, selection)
 		}
 		entries.coversIndex = entries.stored[sourceLive] != nil
-		if entries.err == nil && height < layers.previous.baseHeight {
+		if entries.err == nil && needsDead {
 			entries.stored[sourceDead], entries.err = store.lsm.Scan(toDeadSpace(space), selection)
 			entries.coversIndex = entries.coversIndex && entries.stored[sourceDead] != nil
 		}
@@ -66,7 +69,7 @@ func (entries *entryIterator) open(store *Store, space lsm.Space, bounds Range, 
 func (entries *entryIterator) seekOverlays(lower, upper []byte) {
 	entries.isUsed = [sourceCount]bool{true, true, true, true}
 	for source, tree := range entries.trees {
-		entries.overlays[source] = tree.NewIterator(lower, upper, entries.isReverse)
+		entries.overlays[source] = tree.NewIterator(sortedrun.Selection{Lower: lower, Upper: upper, IsReverse: entries.isReverse})
 	}
 }
 
@@ -80,24 +83,27 @@ func (entries *entryIterator) setRange(lower, upper []byte) {
 	}
 }
 
-// chooseSources returns the previous index buffer's tree unless a scan can do without it, and whether the scan
-// needs the LSM's live space. Once the LSM includes that index buffer, one of the two is often enough.
-func (layers *indexLayers) chooseSources(store *Store, space lsm.Space, bounds Range, height proof.Height) (previous *overlay.Tree, needsLSM bool) {
-	previous = layers.previous.getTree(space)
-	if previous == nil || store.SyncedHeight() != layers.active.baseHeight {
-		return previous, true
+// chooseSources returns the previous index buffer's tree unless a scan can do without it, and whether the scan needs
+// the LSM's live and dead space. Once the LSM includes that index buffer, one of the two is often enough.
+func (layers *indexLayers) chooseSources(store *Store, space lsm.Space, bounds Range, height proof.Height) (previous *overlay.Tree, needsLive, needsDead bool) {
+	changes := layers.previous.getChanges(space)
+	needsDead = height < layers.previous.baseHeight
+	if changes == nil || store.SyncedHeight() != layers.active.baseHeight {
+		return changes.BuildTree(), true, needsDead
+	} else if !changes.HasTree() {
+		return nil, true, height < layers.active.baseHeight
 	}
-	needsLSM = !store.lsm.IsKnownEmpty(space, bounds.Lower, bounds.Upper)
-	if needsLSM && store.lsm.WasKnownEmpty(space, bounds.Lower, bounds.Upper) {
+	previous, needsLive = changes.BuildTree(), !store.lsm.IsKnownEmpty(space, bounds.Lower, bounds.Upper)
+	if needsLive && store.lsm.WasKnownEmpty(space, bounds.Lower, bounds.Upper) {
 		// A range that is still empty goes to the LSM, which then learns its gap.
-		if items := previous.NewIterator(bounds.Lower, bounds.Upper, false); items.Next() != nil {
-			return previous, false
+		if items := previous.NewIterator(sortedrun.Selection{Lower: bounds.Lower, Upper: bounds.Upper}); items.Next() != nil {
+			return previous, false, needsDead
 		}
 	}
 	if height >= layers.active.baseHeight { // Only an older scan needs the dead entries.
 		previous = nil
 	}
-	return previous, needsLSM
+	return previous, needsLive, needsDead
 }
 
 func (entries *entryIterator) next() bool {

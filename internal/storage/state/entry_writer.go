@@ -13,9 +13,12 @@ import (
 // entryWriter puts entries into the active index buffer of one table's indexes, a group at a time.
 type entryWriter struct {
 	table      *tableStore
-	trees      []activeTree
+	indexes    []activeIndex
 	entries    []queuedEntry
 	addedBytes int
+
+	// keyHashes wait for their group like entries.
+	keyHashes []queuedKeyHash
 
 	entryKeys, oldEntry, newEntry []byte
 }
@@ -27,16 +30,23 @@ type queuedEntry struct {
 	entry overlay.Entry
 }
 
-// activeTree is a tree of the active index buffer.
-type activeTree struct {
-	kind  spaceKind
-	index table.IndexID
-	tree  *overlay.Tree
+// queuedKeyHash is the hash of a unique key, whose slot is being prefetched.
+type queuedKeyHash struct {
+	hints *overlay.HintTable
+	hash  uint64
+}
+
+// activeIndex is a space of the active index buffer, between BeginWrites and finishEntries.
+type activeIndex struct {
+	kind    spaceKind
+	id      table.IndexID
+	changes *overlay.Changes
+	tree    *overlay.Tree // The result of BeginWrites.
 }
 
 func (writer *entryWriter) putPrimaryEntries(writes []queuedWrite) {
 	for group := range slices.Chunk(writes, cpucache.GroupLength) {
-		hints := writer.getTree(spaceLive, table.PrimaryIndex).GetHints()
+		hints := writer.getIndex(spaceLive, table.PrimaryIndex).changes.GetHints()
 		for index := range group {
 			hints.Prefetch(group[index].keyHash)
 		}
@@ -53,10 +63,14 @@ func (writer *entryWriter) putPrimaryEntry(write *queuedWrite) {
 	version, index := &write.version, uint64(write.version.Index)
 	if version.isAnchor() {
 		writer.newEntry = appendAnchorKey(writer.newEntry[:0], version.Key, index)
-		writer.putEntry(spaceAnchor, 0, writer.newEntry, overlay.Entry{Version: index})
+		writer.putEntry(writer.getIndex(spaceAnchor, 0), writer.newEntry, overlay.Entry{Version: index})
 	}
-	writer.putEntry(spaceLive, table.PrimaryIndex, version.Key, overlay.Entry{Version: index, IsDead: version.IsTombstone, IsNew: write.oldRow == nil})
-	writer.addedBytes += writer.getTree(spaceLive, table.PrimaryIndex).GetHints().Put(write.keyHash, index)
+	primary, previous := writer.getIndex(spaceLive, table.PrimaryIndex), index
+	if version.HasPrevious {
+		previous = uint64(version.Previous)
+	}
+	writer.putEntry(primary, version.Key, overlay.Entry{Version: index, IsDead: version.IsTombstone, IsNew: write.oldRow == nil})
+	writer.addedBytes += primary.changes.GetHints().Put(write.keyHash, index, previous)
 }
 
 // putSecondaryEntries updates the indexes whose ID modulo shardCount is shard, so that each has one writer.
@@ -101,31 +115,61 @@ func (writer *entryWriter) updateSecondaryIndex(write *queuedWrite, index *table
 }
 
 func (writer *entryWriter) putSecondaryEntry(index *table.Index, key []byte, primaryKeyLength int, entry overlay.Entry) {
-	hints := writer.getTree(spaceLive, index.ID).GetHints()
-	if index.Unique {
-		writer.addedBytes += hints.Put(writer.table.hashUniqueKey(index, key[:len(key)-primaryKeyLength]), 0)
+	active := writer.getIndex(spaceLive, index.ID)
+	if hints := active.changes.GetHints(); index.Unique {
+		writer.addKeyHash(hints, writer.table.hashUniqueKey(index, key[:len(key)-primaryKeyLength]))
 	} else {
 		hints.MarkIncomplete() // During a schema job, the table's other schema may have this index as a unique one.
 	}
-	writer.putEntry(spaceLive, index.ID, key, entry)
+	writer.putEntry(active, key, entry)
 }
 
-func (writer *entryWriter) getTree(kind spaceKind, index table.IndexID) *overlay.Tree {
-	for _, known := range writer.trees {
-		if known.kind == kind && known.index == index {
-			return known.tree
+func (writer *entryWriter) addKeyHash(hints *overlay.HintTable, hash uint64) {
+	if len(writer.keyHashes) == cpucache.GroupLength {
+		writer.flushKeyHashes()
+	}
+	hints.Prefetch(uint32(hash >> 32))
+	writer.keyHashes = append(writer.keyHashes, queuedKeyHash{hints, hash})
+}
+
+func (writer *entryWriter) flushKeyHashes() {
+	for _, queued := range writer.keyHashes {
+		writer.addedBytes += queued.hints.AddKeyHash(queued.hash)
+	}
+	clear(writer.keyHashes)
+	writer.keyHashes = writer.keyHashes[:0]
+}
+
+// getIndex returns a pointer that is valid until the next call.
+func (writer *entryWriter) getIndex(kind spaceKind, id table.IndexID) *activeIndex {
+	for number := range writer.indexes {
+		if known := &writer.indexes[number]; known.kind == kind && known.id == id {
+			return known
 		}
 	}
-	layers, space := writer.table.store.layers.Load(), newSpace(kind, writer.table.id, index)
-	tree := layers.active.trees.GetOrAdd(space, func(added *overlay.Tree) { added.GetHints().ReserveLike(layers.previous.getTree(space).GetHints()) })
-	writer.trees = append(writer.trees, activeTree{kind, index, tree})
-	return tree
+	store := writer.table.store
+	layers, space := store.layers.Load(), newSpace(kind, writer.table.id, id)
+	changes := layers.active.getChanges(space)
+	if changes == nil {
+		changes = layers.active.spaces.GetOrAdd(space, func(added *overlay.Changes) {
+			added.GetHints().ReserveLike(layers.previous.getChanges(space).GetHints())
+			if store.scans.Get(space).expectsScans(layers.active) {
+				added.BuildTree()
+			}
+		})
+	}
+	writer.indexes = append(writer.indexes, activeIndex{kind, id, changes, changes.BeginWrites()})
+	return &writer.indexes[len(writer.indexes)-1]
 }
 
 // putEntry appends an index entry or queues it. It copies key. An entry never overtakes a queued one of the
 // same key, because a queued key is not above all others.
-func (writer *entryWriter) putEntry(kind spaceKind, index table.IndexID, key []byte, entry overlay.Entry) {
-	tree := writer.getTree(kind, index)
+func (writer *entryWriter) putEntry(active *activeIndex, key []byte, entry overlay.Entry) {
+	tree := active.tree
+	if tree == nil {
+		writer.addedBytes += active.changes.Append(key, entry)
+		return
+	}
 	if addedBytes, isAppended := tree.Append(key, entry); isAppended {
 		writer.addedBytes += addedBytes
 		return
@@ -153,10 +197,16 @@ func (writer *entryWriter) flushEntries() {
 	writer.entries, writer.entryKeys = writer.entries[:0], writer.entryKeys[:0]
 }
 
-// finishEntries flushes the last group and returns the number of bytes by which the indexes have grown.
+// finishEntries must end every use of the writer. It flushes the last group and returns the number of bytes by which the indexes have grown.
 func (writer *entryWriter) finishEntries() (addedBytes int) {
 	writer.flushEntries()
-	clear(writer.trees)
-	writer.trees, addedBytes, writer.addedBytes = writer.trees[:0], writer.addedBytes, 0
+	writer.flushKeyHashes()
+	for _, active := range writer.indexes {
+		if active.tree == nil {
+			active.changes.EndAppends()
+		}
+	}
+	clear(writer.indexes)
+	writer.indexes, addedBytes, writer.addedBytes = writer.indexes[:0], writer.addedBytes, 0
 	return addedBytes
 }

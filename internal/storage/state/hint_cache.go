@@ -42,7 +42,7 @@ func (cache hintCache) putHint(hash uint32, index uint64) {
 func (store *Store) cacheParentHints(point *syncPoint) {
 	for _, changed := range point.tables {
 		if id := changed.table.id; len(store.Snapshot().catalog.ListReferences(id)) > 0 {
-			for hash, index := range point.indexes.getTree(newSpace(spaceLive, id, table.PrimaryIndex)).GetHints().Range {
+			for hash, index := range point.indexes.getChanges(newSpace(spaceLive, id, table.PrimaryIndex)).GetHints().Range {
 				store.hints.putHint(hash, index)
 			}
 		}

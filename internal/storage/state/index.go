@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
@@ -85,42 +86,32 @@ func convertPebbleValue(space lsm.Space, entry *sortedrun.Entry) error {
 type indexBuffer struct {
 	// baseHeight is the height after which the changes begin.
 	baseHeight proof.Height
-	trees      lsm.SpaceMap[overlay.Tree]
+	// number counts the index buffers since Open, from 1.
+	number uint64
+	spaces lsm.SpaceMap[overlay.Changes]
 }
 
-func newIndexBuffer(baseHeight proof.Height) *indexBuffer {
-	return &indexBuffer{baseHeight: baseHeight}
+// getChanges returns nil if there are none.
+func (buffer *indexBuffer) getChanges(space lsm.Space) *overlay.Changes {
+	return buffer.spaces.Get(space)
 }
 
-func (changes *indexBuffer) getTree(space lsm.Space) *overlay.Tree { return changes.trees.Get(space) }
-
-// writeChanges writes an index buffer that no longer changes, in key order.
-func (changes *indexBuffer) writeChanges(writer *lsm.Writer) {
-	var spaces []lsm.Space
-	for space := range changes.trees.Range {
-		spaces = append(spaces, space)
-	}
-	slices.SortFunc(spaces, lsm.CompareSpaces)
-	var spacesWithDeadEntries []lsm.Space
-	for _, space := range spaces {
-		hasDeadEntries := false
-		items := changes.getTree(space).NewIterator(nil, nil, false)
-		for item := items.Next(); item != nil; item = items.Next() {
-			hasDeadEntries = hasDeadEntries || item.IsDead
+// writeChanges writes an index buffer that no longer changes.
+func (buffer *indexBuffer) writeChanges(writer *lsm.Writer) {
+	sorter := sortedrun.Sorter{Pause: writer.PauseIfDue}
+	var deadItems []overlay.Item
+	for _, space := range slices.SortedFunc(maps.Keys(maps.Collect(buffer.spaces.Range)), lsm.CompareSpaces) {
+		deadItems = deadItems[:0]
+		for item := range buffer.getChanges(space).ListItems(&sorter) {
+			if item.IsDead {
+				deadItems = append(deadItems, *item)
+			}
 			if !item.IsDead || !item.IsNew {
 				writer.Put(space, &sortedrun.Entry{Key: item.Key, Version: item.Version, IsRemoved: item.IsDead})
 			}
 		}
-		if hasDeadEntries {
-			spacesWithDeadEntries = append(spacesWithDeadEntries, space)
-		}
-	}
-	for _, space := range spacesWithDeadEntries {
-		items := changes.getTree(space).NewIterator(nil, nil, false)
-		for item := items.Next(); item != nil; item = items.Next() {
-			if item.IsDead {
-				writer.Put(toDeadSpace(space), &sortedrun.Entry{Key: item.Key, Version: item.Version})
-			}
+		for _, item := range deadItems {
+			writer.Put(toDeadSpace(space), &sortedrun.Entry{Key: item.Key, Version: item.Version})
 		}
 	}
 }
@@ -135,19 +126,19 @@ type indexLayers struct {
 	active, previous *indexBuffer
 }
 
-// findHint returns the newest version that either index buffer has put with hash, in a primary index.
+// findHint returns a version of a primary index that the index buffers have for hash. It is almost always the newest of the key.
 func (layers *indexLayers) findHint(space lsm.Space, hash uint32) (index uint64, found bool) {
-	index, found = layers.active.getTree(space).GetHints().Get(hash)
+	index, found = layers.active.getChanges(space).GetHints().Get(hash)
 	if found {
 		return index, true
 	}
-	return layers.previous.getTree(space).GetHints().Get(hash)
+	return layers.previous.getChanges(space).GetHints().Get(hash)
 }
 
 // prefetchKey starts loading the hints and the filter of key into the CPU cache.
 func (layers *indexLayers) prefetchKey(store *Store, space lsm.Space, key []byte, hash uint32) {
-	layers.active.getTree(space).GetHints().Prefetch(hash)
-	layers.previous.getTree(space).GetHints().Prefetch(hash)
+	layers.active.getChanges(space).GetHints().Prefetch(hash)
+	layers.previous.getChanges(space).GetHints().Prefetch(hash)
 	store.lsm.PrefetchFilter(space, key)
 }
 
@@ -165,13 +156,9 @@ func (reader *versionReader) readNewestVersion(key []byte, height proof.Height) 
 	store, space, hash := target.store, newSpace(spaceLive, target.id, table.PrimaryIndex), target.hashKey(key)
 	for {
 		layers := store.layers.Load()
-		if index, found := layers.findHint(space, hash); found {
-			if reader.readVersion(index) == nil && bytes.Equal(reader.version.Key, key) {
-				return true, nil
-			}
-			index, found = layers.searchTrees(space, key)
-			if found {
-				return reader.readVersionOfKey(index, key)
+		for _, buffer := range [...]*indexBuffer{layers.active, layers.previous} {
+			if found, err = reader.searchHints(buffer.getChanges(space).GetHints(), key, hash); found || err != nil {
+				return found, err
 			}
 		}
 		found, err = reader.searchLSM(space, key, hash)
@@ -184,12 +171,16 @@ func (reader *versionReader) readNewestVersion(key []byte, height proof.Height) 
 	}
 }
 
-func (layers *indexLayers) searchTrees(space lsm.Space, key []byte) (index uint64, found bool) {
-	entry, found := layers.active.getTree(space).Get(key)
-	if !found {
-		entry, found = layers.previous.getTree(space).Get(key)
+// searchHints reads the version that hints has for key. It fails only if an unreadable candidate may be that one.
+func (reader *versionReader) searchHints(hints *overlay.HintTable, key []byte, hash uint32) (found bool, err error) {
+	for index := range hints.ListCandidates(hash) {
+		if readErr := reader.readVersion(index); readErr != nil {
+			err = readErr
+		} else if bytes.Equal(reader.version.Key, key) {
+			return true, nil
+		}
 	}
-	return entry.Version, found
+	return false, err
 }
 
 // searchLSM reads the version that a space of the primary index has for key, or a newer one.

@@ -52,7 +52,7 @@ func (snapshot *Snapshot) checkIndexCounts() error {
 }
 
 func (snapshot *Snapshot) checkIndexCount(id table.ID, indexID table.IndexID) error {
-	entries, entryCount := snapshot.Scan(id, Range{Index: indexID}), uint64(0)
+	entries, entryCount := snapshot.Scan(id, Range{Index: indexID, isOccasional: true}), uint64(0)
 	defer entries.Close()
 	for entries.NextEntry() != nil {
 		entryCount++

@@ -18,6 +18,8 @@ type Range struct {
 	IsReverse    bool
 	// isLazy keeps a forward scan from passing removed entries beyond the entry that it returns.
 	isLazy bool
+	// isOccasional keeps the scan from making later index buffers maintain a tree.
+	isOccasional bool
 }
 
 // Iterator visits rows in index order. It is not safe for concurrent use and must be closed.

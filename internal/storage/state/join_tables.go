@@ -129,7 +129,7 @@ func (joiner *joiner) mergeRuns(writer *lsm.Writer, space lsm.Space, paths []str
 	})
 }
 
-var runBufferPool = sync.Pool{New: func() any { return new(sortedrun.Buffer) }}
+var sorterPool = sync.Pool{New: func() any { return new(sortedrun.Sorter) }}
 
 // tablePart is one segment of a joined table, or the versions after the last.
 type tablePart struct {
@@ -255,20 +255,20 @@ func (part *tablePart) addRow(version *proof.Version, index uint64) (err error) 
 func (part *tablePart) addEntry(kind spaceKind, indexID table.IndexID, key []byte, version uint64) {
 	ordinal := slices.IndexFunc(part.buffers, func(buffer spaceBuffer) bool { return buffer.kind == kind && buffer.index == indexID })
 	if ordinal < 0 {
-		ordinal, part.buffers = len(part.buffers), append(part.buffers, spaceBuffer{runBufferPool.Get().(*sortedrun.Buffer), kind, indexID})
+		ordinal, part.buffers = len(part.buffers), append(part.buffers, spaceBuffer{new(sortedrun.Buffer), kind, indexID})
 	}
 	part.bufferedBytes += part.buffers[ordinal].Add(key, version)
 }
 
 func (part *tablePart) writeRuns() error {
+	sorter := sorterPool.Get().(*sortedrun.Sorter)
+	defer sorterPool.Put(sorter)
 	for len(part.buffers) > 0 {
 		buffer := part.buffers[0]
-		if err := buffer.WriteRun(part.joiner.options.FS, part.getRunPath(len(part.runSpaces))); err != nil {
+		if err := buffer.WriteRun(part.joiner.options.FS, part.getRunPath(len(part.runSpaces)), sorter); err != nil {
 			return err
 		}
 		part.runSpaces, part.buffers = append(part.runSpaces, newSpace(buffer.kind, part.table.id, buffer.index)), part.buffers[1:]
-		buffer.Reset()
-		runBufferPool.Put(buffer.Buffer)
 	}
 	part.buffers, part.bufferedBytes = nil, 0
 	return nil

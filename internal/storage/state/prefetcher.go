@@ -77,7 +77,7 @@ func (writer *Writer) AdoptRows(prefetcher *Prefetcher) error {
 		slot := &slots[index]
 		if loadedHeight != writer.base.height {
 			if ahead := index + cpucache.GroupLength/2; ahead < len(slots) && !slots[ahead].hasVersion {
-				layers.active.getTree(slots[ahead].getSpace()).GetHints().Prefetch(slots[ahead].hash)
+				layers.active.getChanges(slots[ahead].getSpace()).GetHints().Prefetch(slots[ahead].hash)
 			}
 			if loadedHeight < layers.active.baseHeight || !slot.isCurrent(layers.active) {
 				slot.newestVersion = newestVersion{}
@@ -104,7 +104,7 @@ func (writer *Writer) GetLoaded(id table.ID, key []byte) (row Row, isLoaded bool
 // isCurrent is true only if no committed batch has written the key since the slot was loaded. All those batches must be in changes.
 func (slot *keySlot) isCurrent(changes *indexBuffer) bool {
 	if !slot.hasVersion {
-		_, isWritten := changes.getTree(slot.getSpace()).GetHints().Get(slot.hash)
+		_, isWritten := changes.getChanges(slot.getSpace()).GetHints().Get(slot.hash)
 		return !isWritten
 	}
 	isLive, _ := slot.table.bitmap.IsSet(uint64(slot.row.Index)) // The repeated lookup reports an error that matters.

@@ -71,11 +71,13 @@ func (store *Store) Scrub(hooks ScrubHooks) error {
 	if err := pass.runStep(scrubPhaseResults, 0, scrubResults); err != nil {
 		return err
 	}
+	// The comparison of the indexes with the rows reads neither past entries nor overwritten ones.
+	if err := pass.runStep(scrubPhaseResults, runFilesStep, func() error {
+		return store.lsm.VerifyChecksums(&pass.cursor.runFiles, func() error { return hooks.Throttle(pass.saveCursor) })
+	}); err != nil {
+		return err
+	}
 	if store.options.ImportsWithoutSecondaryIndexes {
-		// An export reads no index, but a later import does.
-		if err := store.lsm.VerifyChecksums(func() error { return hooks.Throttle(pass.saveCursor) }); err != nil {
-			return err
-		}
 		return store.removeScrubCursor()
 	}
 	for _, manifest := range manifests.tables {
@@ -85,6 +87,9 @@ func (store *Store) Scrub(hooks ScrubHooks) error {
 	}
 	return store.removeScrubCursor()
 }
+
+// runFilesStep takes the place of a table ID in the step that follows that of the result log.
+const runFilesStep table.ID = 1
 
 // runStep calls check with the cursor in the given step, unless the cursor is past it.
 func (pass *scrubPass) runStep(phase scrubPhase, id table.ID, check func() error) error {

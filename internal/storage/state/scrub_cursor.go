@@ -5,6 +5,7 @@ import (
 	"io/fs"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -33,19 +34,24 @@ type scrubCursor struct {
 	index      table.IndexID
 	entryCount uint64
 	nextKey    []byte
+	runFiles   lsm.VerifyProgress
 }
 
 func (cursor *scrubCursor) encode() []byte {
 	buffer := canon.AppendUvarint(canon.AppendUvarint(nil, cursor.phase), cursor.table)
 	buffer = canon.AppendUvarint(recordlog.AppendExtent(buffer, &cursor.checked), cursor.height)
-	return canon.AppendBytes(canon.AppendUvarint(canon.AppendUvarint(buffer, cursor.index), cursor.entryCount), cursor.nextKey)
+	buffer = canon.AppendBytes(canon.AppendUvarint(canon.AppendUvarint(buffer, cursor.index), cursor.entryCount), cursor.nextKey)
+	return canon.AppendUint32(canon.AppendUvarint(canon.AppendUvarint(buffer, cursor.runFiles.FileNumber), cursor.runFiles.Offset), cursor.runFiles.Checksum)
 }
 
 func decodeScrubCursor(encoded []byte) (scrubCursor, error) {
 	reader := canon.NewReader(encoded)
 	cursor := scrubCursor{
 		scrubPhase(reader.ReadUvarint()), table.ID(reader.ReadUvarint()), recordlog.ReadExtent(&reader),
-		proof.Height(reader.ReadUvarint()), table.IndexID(reader.ReadUvarint32()), reader.ReadUvarint(), reader.ReadBytes(),
+		proof.Height(reader.ReadUvarint()), table.IndexID(reader.ReadUvarint32()), reader.ReadUvarint(), reader.ReadBytes(), lsm.VerifyProgress{},
+	}
+	if reader.Remaining() > 0 { // Releases up to 2eb96b3 end here.
+		cursor.runFiles = lsm.VerifyProgress{FileNumber: reader.ReadUvarint(), Offset: reader.ReadUvarint(), Checksum: reader.ReadUint32()}
 	}
 	return cursor, reader.Finish()
 }

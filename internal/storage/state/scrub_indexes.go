@@ -66,7 +66,7 @@ func (pass *scrubPass) scrubIndexesAt(snapshot *Snapshot) error {
 			if pass.isTablePruned(snapshot) {
 				return recordlog.ErrPruned
 			}
-			checkedCount, nextKey, err := snapshot.Scan(cursor.table, Range{Index: cursor.index, Lower: cursor.nextKey}).scrubEntries(snapshot)
+			checkedCount, nextKey, err := snapshot.Scan(cursor.table, Range{Index: cursor.index, Lower: cursor.nextKey, isOccasional: true}).scrubEntries(snapshot)
 			if pass.isTablePruned(snapshot) {
 				return recordlog.ErrPruned
 			}

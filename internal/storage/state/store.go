@@ -94,6 +94,7 @@ type Store struct {
 	lsm        *lsm.DB
 	bitmapPool *bitmap.Pool
 	hints      hintCache
+	scans      lsm.SpaceMap[scanHistory]
 	// prefetchSlots has an element for each disk read that a Prefetcher is making.
 	prefetchSlots chan struct{}
 	results       *recordlog.Log

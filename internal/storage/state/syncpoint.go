@@ -112,7 +112,7 @@ func (store *Store) loadSyncPoint() error {
 	}
 	store.results = recordlog.Open(store.getResultLogOptions(), pruning.resultPrefix, manifests.resultExtent)
 	store.syncedHeight.Store(uint64(snapshot.height))
-	store.layers.Store(&indexLayers{active: newIndexBuffer(snapshot.height), previous: newIndexBuffer(snapshot.height)})
+	store.layers.Store(&indexLayers{active: &indexBuffer{baseHeight: snapshot.height, number: 1}, previous: &indexBuffer{baseHeight: snapshot.height}})
 	store.snapshot.Store(snapshot)
 	base, err := store.readBasePoint(pruning.baseHeight)
 	if err != nil {
@@ -247,7 +247,7 @@ func (store *Store) captureSyncPoint() (*syncPoint, error) {
 		}
 	}
 	point.bitmapChangeSet = store.bitmapPool.EndChangeSet()
-	store.layers.Store(&indexLayers{active: newIndexBuffer(snapshot.height), previous: point.indexes})
+	store.layers.Store(&indexLayers{active: &indexBuffer{baseHeight: snapshot.height, number: point.indexes.number + 1}, previous: point.indexes})
 	store.unsyncedBytes = 0
 	select {
 	case <-store.syncRequests:

@@ -132,10 +132,10 @@ func (batch *tableBatch) applyWrites() error {
 	if err == nil {
 		err = batch.applySegments()
 	}
+	batch.addedBytes += batch.primary.finishEntries() + batch.secondary.finishEntries()
 	if err != nil {
 		return fmt.Errorf("write table=%d: %w", batch.table.id, err)
 	}
-	batch.addedBytes += batch.primary.finishEntries() + batch.secondary.finishEntries()
 	clear(batch.writes)
 	batch.writes = batch.writes[:0]
 	return nil
@@ -163,6 +163,7 @@ func (batch *tableBatch) applySegments() (err error) {
 		queues[shard] = make(chan []queuedWrite, 1+len(batch.writes)/segmentLength)
 		indexing.Go(func() error {
 			writer := entryWriter{table: batch.table}
+			defer func() { addedBytes.Add(int64(writer.finishEntries())) }()
 			for segment := range queues[shard] {
 				if shard == shardCount {
 					writer.putPrimaryEntries(segment)
@@ -170,7 +171,6 @@ func (batch *tableBatch) applySegments() (err error) {
 					return err
 				}
 			}
-			addedBytes.Add(int64(writer.finishEntries()))
 			return nil
 		})
 	}
@@ -194,7 +194,7 @@ func (batch *tableBatch) updateLargestKey() error {
 	target := batch.table
 	if target.largestKey == "" && target.log.RecordCount() > 0 {
 		var entries entryIterator
-		entries.open(target.store, newSpace(spaceLive, target.id, table.PrimaryIndex), Range{IsReverse: true}, 0)
+		entries.open(target.store, newSpace(spaceLive, target.id, table.PrimaryIndex), Range{IsReverse: true, isOccasional: true}, 0)
 		defer entries.close()
 		if !entries.next() {
 			return entries.err

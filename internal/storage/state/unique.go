@@ -2,10 +2,12 @@ package state
 
 import (
 	"bytes"
+	"hash/maphash"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/overlay"
+	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -13,17 +15,19 @@ import (
 // of the unique keys that it has: an uncommitted batch in pendingKeys, an index buffer in its HintTable, and the LSM in
 // a filter. A lookup that all of them rule out needs no scan, and does not wait for a commit.
 
-func (target *tableStore) hashUniqueKey(index *table.Index, key []byte) uint32 {
-	return target.hashKey(key) + uint32(index.ID)
+func (target *tableStore) hashUniqueKey(index *table.Index, key []byte) uint64 {
+	return maphash.Bytes(target.seed, key) + uint64(index.ID)<<32
 }
 
-// hasUniqueKey reports whether either index buffer has an entry with key, even a removed one.
-func (layers *indexLayers) hasUniqueKey(space lsm.Space, key []byte, hash uint32) bool {
-	for _, tree := range [...]*overlay.Tree{layers.active.getTree(space), layers.previous.getTree(space)} {
-		if !tree.GetHints().MayHave(hash) {
+// hasUniqueKey is false only if neither index buffer has an entry with key, not even a removed one.
+func (layers *indexLayers) hasUniqueKey(space lsm.Space, key []byte, hash uint64) bool {
+	for _, changes := range [...]*overlay.Changes{layers.active.getChanges(space), layers.previous.getChanges(space)} {
+		if hints := changes.GetHints(); hints.HasKeyHash(hash) {
+			return true
+		} else if !hints.IsIncomplete() {
 			continue
 		}
-		if entries := tree.NewIterator(key, table.AppendPrefixEnd(bytes.Clone(key)), false); entries.Next() != nil {
+		if entries := changes.BuildTree().NewIterator(sortedrun.Selection{Lower: key, Upper: table.AppendPrefixEnd(bytes.Clone(key))}); entries.Next() != nil {
 			return true
 		}
 	}
@@ -60,7 +64,7 @@ func (writer *Writer) LocateUniqueKey(schema *table.Schema, index *table.Index, 
 	}
 	layers, space, hash := store.layers.Load(), newSpace(spaceLive, schema.ID, index.ID), target.hashUniqueKey(index, key)
 	unsynced := layers.omitSyncedBuffer(store)
-	unsynced.prefetchKey(store, space, key, hash)
+	unsynced.prefetchKey(store, space, key, uint32(hash>>32))
 	for _, buffers := range writer.previous {
 		if buffers.mayHaveUniqueKey(target, schema, hash) {
 			return PossiblyAnywhere
@@ -102,7 +106,7 @@ func (snapshot *Snapshot) ExcludesUniqueKey(id table.ID, index *table.Index, key
 	}
 	store, space, hash := target.store, newSpace(spaceLive, id, index.ID), target.hashUniqueKey(index, key)
 	layers := store.layers.Load()
-	layers.prefetchKey(store, space, key, hash)
+	layers.prefetchKey(store, space, key, uint32(hash>>32))
 	// An entry that was removed after an older snapshot is in neither index buffer. Pruning publishes its limit before it deletes entries.
 	return snapshot.height >= layers.previous.baseHeight && !layers.hasUniqueKey(space, key, hash) &&
 		store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)) && store.layers.Load() == layers &&

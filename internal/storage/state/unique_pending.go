@@ -9,7 +9,7 @@ type pendingKeys struct {
 	// schema is that of all those writes, or nil if there are none. isIncomplete is set if they had several.
 	schema       *table.Schema
 	isIncomplete bool
-	hashes       map[uint32]struct{}
+	hashes       map[uint64]struct{}
 	keyBuffer    []byte
 	// unhashedRows wait for a lookup. A bulk write is mostly committed before there is one.
 	unhashedRows [][]byte
@@ -57,13 +57,13 @@ func (pending *pendingKeys) hashRow(target *tableStore, row []byte) {
 			pending.isIncomplete = true // Commit reports the error.
 		}
 		if pending.hashes == nil {
-			pending.hashes = map[uint32]struct{}{}
+			pending.hashes = map[uint64]struct{}{}
 		}
 		pending.keyBuffer, pending.hashes[target.hashUniqueKey(index, key)] = key, struct{}{}
 	}
 }
 
-func (buffers *batchBuffers) mayHaveUniqueKey(target *tableStore, schema *table.Schema, hash uint32) bool {
+func (buffers *batchBuffers) mayHaveUniqueKey(target *tableStore, schema *table.Schema, hash uint64) bool {
 	batch := buffers.tables[target]
 	if batch == nil {
 		return false

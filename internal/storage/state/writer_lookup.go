@@ -211,7 +211,7 @@ func (loader slotLoader) searchGroup(slots []keySlot) {
 		case store.lsm.IsKnownAbsent(space, slot.key) && store.lsm.IsKnownAbsent(toDeadSpace(space), slot.key):
 			slot.isLoaded = store.layers.Load() == layers
 		default:
-			layers.previous.getTree(space).GetHints().Prefetch(slot.hash)
+			layers.previous.getChanges(space).GetHints().Prefetch(slot.hash)
 			cpucache.PrefetchValue(store.hints.findSlot(slot.hash))
 			stored = append(stored, slot)
 		}

@@ -74,6 +74,9 @@ func (writer *Writer) Delete(space Space, key []byte) {
 	writer.Put(space, &sortedrun.Entry{Key: key, IsRemoved: true})
 }
 
+// PauseIfDue paces other work of the commit.
+func (writer *Writer) PauseIfDue() { writer.output.pacer.PauseIfDue() }
+
 func (writer *Writer) finishSpace() {
 	writer.filters.flushHashes()
 	if writer.err != nil {

@@ -87,7 +87,7 @@ func TestFailedIOAndPowerLossLeaveAWholeCommit(t *testing.T) {
 			reopened := openDB(t, reopenedDisk, "index", 0)
 			actual := readModel(t, reopened)
 			require.True(t, maps.Equal(actual, previous) || maps.Equal(actual, attempted), "seed=%d", seed)
-			require.NoError(t, reopened.VerifyChecksums(func() error { return nil }))
+			require.NoError(t, reopened.VerifyChecksums(new(VerifyProgress), func() error { return nil }))
 			requireNoSurplusFiles(t, reopened)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
 	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 )
 
@@ -61,31 +62,57 @@ func (file *runFile) release() {
 	}
 }
 
-// VerifyChecksums reads every file. An error from throttle, which is called before each few MiB, ends it.
-func (db *DB) VerifyChecksums(throttle func() error) error {
-	const stepBytes = 4 << 20
-	verified, err := db.acquireView()
-	if err != nil {
-		return err
+// VerifyProgress is a position of VerifyChecksums. The zero value is the start.
+type VerifyProgress struct {
+	FileNumber, Offset uint64
+	// Checksum covers the file up to Offset.
+	Checksum uint32
+}
+
+// VerifyChecksums reads every file from progress on that exists during the whole call. An error from throttle, which is
+// called before each few MiB, ends it.
+func (db *DB) VerifyChecksums(progress *VerifyProgress, throttle func() error) error {
+	current := db.current.Load()
+	if current == nil {
+		return ErrClosed
 	}
-	defer verified.release()
-	var buffer []byte
-	for _, file := range verified.listFiles() {
-		var checksum uint32
-		for offset := uint64(0); offset < file.length && err == nil; offset += stepBytes {
-			if err := throttle(); err != nil {
-				return err
-			}
-			buffer = append(buffer[:0], make([]byte, min(stepBytes, file.length-offset))...)
-			err = durable.ReadAt(file, buffer, int64(offset))
-			checksum = crc32.Update(checksum, castagnoli, buffer)
+	for _, file := range current.listFiles() {
+		if file.number < progress.FileNumber {
+			continue
+		} else if file.number > progress.FileNumber {
+			*progress = VerifyProgress{FileNumber: file.number}
 		}
-		if err == nil && checksum != file.checksum {
-			err = fmt.Errorf("%w: expected checksum %08x, actual %08x", durable.ErrCorrupt, file.checksum, checksum)
+		if err := db.verifyFile(file, progress, throttle); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// verifyFile holds no reference while it is throttled.
+func (db *DB) verifyFile(file *runFile, progress *VerifyProgress, throttle func() error) error {
+	const stepBytes = 4 << 20
+	path, buffer := db.getPath(formatRunFileName(file.number)), make([]byte, min(stepBytes, file.length))
+	for ; progress.Offset < file.length; progress.Offset += stepBytes {
+		if err := throttle(); err != nil {
+			return err
+		}
+		current, err := db.acquireView()
 		if err != nil {
-			return fmt.Errorf("index file %s: %w", db.getPath(formatRunFileName(file.number)), classifyError(err))
+			return err
+		} else if _, isUsed := current.usedBytes[file]; !isUsed {
+			current.release()
+			return nil
 		}
+		buffer = buffer[:min(stepBytes, file.length-progress.Offset)]
+		err = durable.ReadAt(file, buffer, int64(progress.Offset))
+		if current.release(); err != nil {
+			return fmt.Errorf("index file %s: %w", path, classifyError(err))
+		}
+		progress.Checksum = crc32.Update(progress.Checksum, castagnoli, buffer)
+	}
+	if progress.Checksum != file.checksum {
+		return fmt.Errorf("index file %s: %w: expected checksum %08x, actual %08x", path, appendfile.ErrCorrupt, file.checksum, progress.Checksum)
 	}
 	return nil
 }

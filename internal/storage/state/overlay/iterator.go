@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
+	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 )
 
 // Iterator visits a key range, one leaf at a time. It returns every key that was in the range at its
@@ -23,9 +24,9 @@ type Iterator struct {
 	item      Item
 }
 
-// NewIterator returns an iterator over [lower, upper). A nil upper is unbounded.
-func (tree *Tree) NewIterator(lower, upper []byte, isReverse bool) Iterator {
-	return Iterator{tree: tree, lower: lower, upper: upper, isReverse: isReverse}
+// NewIterator returns an iterator over a selection.
+func (tree *Tree) NewIterator(selection sortedrun.Selection) Iterator {
+	return Iterator{tree: tree, lower: selection.Lower, upper: selection.Upper, isReverse: selection.IsReverse}
 }
 
 // Next returns the next item, or nil at the end. The item is valid until the next call.

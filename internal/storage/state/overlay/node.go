@@ -163,14 +163,6 @@ type leaf struct {
 	_          [16]byte
 }
 
-func (current *leaf) findEntry(target *searchKey, arena *keyArena) (entry Entry, found bool) {
-	order := current.loadOrder()
-	if rank, found := current.findRank(order, target, arena); found {
-		return unpackEntry(atomic.LoadUint64(&current.values[order.getSlot(rank)])), true
-	}
-	return Entry{}, false
-}
-
 // copyRanks returns a new leaf with the entries of the ranks [begin, end).
 func (current *leaf) copyRanks(tree *Tree, begin, end int) child {
 	allocated := tree.allocateLeaf()

@@ -1,10 +1,3 @@
-// Package overlay implements the in-memory ordered map that holds one index's changes between two
-// sync points.
-//
-// It is an insert-only B+ tree with one writer and lock-free readers. An insertion fills an unused slot
-// and publishes it with one atomic store. A split leaves the full node unchanged for the readers that are
-// in it. Nodes refer to each other by number, so the garbage collector does not visit them,
-// and slots embed short keys and the prefixes of long ones, so most comparisons touch no other memory.
 package overlay
 
 import (
@@ -50,10 +43,13 @@ func unpackEntry(value uint64) Entry {
 	return Entry{Version: value >> flagCount, IsDead: value&deadFlag != 0, IsNew: value&newFlag != 0}
 }
 
-// Tree allows one goroutine to call Put while any number of others read. The zero value is empty, and a
-// nil *Tree reads as empty.
+// Tree is an insert-only B+ tree with one writer and lock-free readers. An insertion fills an unused slot
+// and publishes it with one atomic store. A split leaves the full node unchanged for the readers that are
+// in it. Nodes refer to each other by number, so the garbage collector does not visit them,
+// and slots embed short keys and the prefixes of long ones, so most comparisons touch no other memory.
+//
+// The zero value is empty, and a nil *Tree reads as empty.
 type Tree struct {
-	hints    HintTable
 	root     atomic.Pointer[branch]
 	arena    keyArena
 	leaves   nodePool[leaf]
@@ -68,27 +64,6 @@ func (tree *Tree) loadRoot() *branch {
 		return nil
 	}
 	return tree.root.Load()
-}
-
-// GetHints returns the tree's HintTable, which only the caller fills.
-func (tree *Tree) GetHints() *HintTable {
-	if tree == nil {
-		return nil
-	}
-	return &tree.hints
-}
-
-// Get returns the entry of key.
-func (tree *Tree) Get(key []byte) (entry Entry, found bool) {
-	current := child{branch: tree.loadRoot()}
-	if current.branch == nil {
-		return Entry{}, false
-	}
-	target := newSearchKey(key)
-	for current.leaf == nil {
-		current, _, _ = current.branch.findChild(&target, false, tree)
-	}
-	return current.leaf.findEntry(&target, &tree.arena)
 }
 
 // Put sets the entry of key, which it copies, and returns the number of bytes by which the tree grew.

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 )
 
 // generateKey favors zero bytes and long common prefixes, which the embedded prefix cannot tell apart.
@@ -23,6 +25,14 @@ func generateKey(random *rand.Rand) []byte {
 	return key
 }
 
+func findEntry(tree *Tree, key []byte) (entry Entry, found bool) {
+	items := tree.NewIterator(sortedrun.Selection{Lower: key, Upper: append(slices.Clip(key), 0)})
+	if item := items.Next(); item != nil {
+		return item.Entry, true
+	}
+	return Entry{}, false
+}
+
 func TestTreeMatchesSortedMap(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	tree, model := new(Tree), map[string]Entry{}
@@ -32,7 +42,7 @@ func TestTreeMatchesSortedMap(t *testing.T) {
 			key = append(binary.BigEndian.AppendUint16([]byte{3}, uint16(step/8)), key...)
 		}
 		expected, exists := model[string(key)]
-		actual, found := tree.Get(key)
+		actual, found := findEntry(tree, key)
 		require.Equal(t, exists, found)
 		require.Equal(t, expected, actual)
 
@@ -61,7 +71,7 @@ func requireRange(t *testing.T, tree *Tree, model map[string]Entry, lower, upper
 	if isReverse {
 		slices.Reverse(expected)
 	}
-	items := tree.NewIterator(lower, upper, isReverse)
+	items := tree.NewIterator(sortedrun.Selection{Lower: lower, Upper: upper, IsReverse: isReverse})
 	for item := items.Next(); item != nil; item = items.Next() {
 		actual = append(actual, *item)
 	}
@@ -89,7 +99,7 @@ func TestReadersFindEveryEarlierKeyDuringSplits(t *testing.T) {
 			expectedCount = insertedCount.Load()
 			var actualCount, misorderedCount, missingCount uint64
 			var previousKey []byte
-			items := tree.NewIterator(nil, nil, isReverse)
+			items := tree.NewIterator(sortedrun.Selection{IsReverse: isReverse})
 			for item := items.Next(); item != nil; item = items.Next() {
 				if order := bytes.Compare(previousKey, item.Key); previousKey != nil && (order == 0 || order > 0 != isReverse) {
 					misorderedCount++
@@ -99,7 +109,7 @@ func TestReadersFindEveryEarlierKeyDuringSplits(t *testing.T) {
 					continue
 				}
 				actualCount++
-				if entry, found := tree.Get(keys[item.Version]); !found || entry != item.Entry {
+				if entry, found := findEntry(tree, keys[item.Version]); !found || entry != item.Entry {
 					missingCount++
 				}
 			}

@@ -6,54 +6,50 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const prefixBytes = 16
+const (
+	// A record of a Buffer is a version of 8 bytes, a key length of 4 bytes and the key.
+	recordHeaderBytes = 12
+	// The chunks of a Buffer double from minBufferChunkBytes to maxBufferChunkBytes, except for one longer record.
+	minBufferChunkBytes = 128
+	maxBufferChunkBytes = 64 << 10
+	// chunkPaddingBytes allows a load of 8 bytes from any offset of a key.
+	chunkPaddingBytes = 8
+)
 
-// keyPrefix is the first prefixBytes of a key. It decides most comparisons without a cache miss.
-type keyPrefix struct{ high, low uint64 }
-
-func newKeyPrefix(key []byte) keyPrefix {
-	if len(key) >= prefixBytes {
-		return keyPrefix{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])}
-	}
-	var padded [prefixBytes]byte
-	copy(padded[:], key)
-	return keyPrefix{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
-}
-
-func (prefix keyPrefix) isBefore(other keyPrefix) bool {
-	return prefix.high < other.high || prefix.high == other.high && prefix.low < other.low
-}
-
-type bufferedEntry struct {
-	prefix           keyPrefix
-	version          uint64
-	keyStart, keyEnd uint32
-}
-
-// Buffer collects the entries of one run, with less than 4 GiB of keys. The zero value is empty.
+// Buffer collects entries in any order. Its memory has no pointers and never moves. The zero value is empty.
 type Buffer struct {
-	entries, scratch []bufferedEntry
-	keys             []byte
+	fullChunks [][]byte
+	lastChunk  []byte
+	entryCount int
 }
 
-// Add copies an entry and returns the memory that it takes.
+// Add copies an entry and returns the memory that it takes, which includes that for sorting it.
 func (buffer *Buffer) Add(key []byte, version uint64) (addedBytes int) {
-	const entryBytes = 2 * 32 // With its copy in scratch.
-	start := len(buffer.keys)
-	buffer.keys = append(buffer.keys, key...)
-	buffer.entries = append(buffer.entries, bufferedEntry{newKeyPrefix(key), version, uint32(start), uint32(len(buffer.keys))})
-	return len(key) + entryBytes
+	length := recordHeaderBytes + len(key)
+	if chunk := buffer.lastChunk; length+chunkPaddingBytes > cap(chunk)-len(chunk) {
+		if len(chunk) > 0 {
+			buffer.fullChunks = append(buffer.fullChunks, chunk)
+		}
+		buffer.lastChunk = make([]byte, 0, max(length+chunkPaddingBytes, minBufferChunkBytes, min(2*cap(chunk), maxBufferChunkBytes)))
+	}
+	start := len(buffer.lastChunk)
+	buffer.lastChunk = buffer.lastChunk[:start+length]
+	record := buffer.lastChunk[start:]
+	binary.LittleEndian.PutUint64(record, version)
+	binary.LittleEndian.PutUint32(record[8:], uint32(len(key)))
+	copy(record[recordHeaderBytes:], key)
+	buffer.entryCount++
+	return length + 2*sortItemBytes
 }
 
-// Reset empties the buffer and keeps its memory.
-func (buffer *Buffer) Reset() { buffer.entries, buffer.keys = buffer.entries[:0], buffer.keys[:0] }
+// Len returns the number of entries.
+func (buffer *Buffer) Len() int { return buffer.entryCount }
 
 // WriteRun sorts the entries, whose keys must be distinct, and writes them durably to path.
-func (buffer *Buffer) WriteRun(fileSystem vfs.FS, path string) error {
-	buffer.sortEntries()
+func (buffer *Buffer) WriteRun(fileSystem vfs.FS, path string, sorter *Sorter) error {
 	return WriteFile(fileSystem, path, func(writer *Writer) error {
-		for _, entry := range buffer.entries {
-			writer.Add(&Entry{Key: buffer.keys[entry.keyStart:entry.keyEnd], Version: entry.version})
+		for key, version := range sorter.Sort(buffer) {
+			writer.Add(&Entry{Key: key, Version: version})
 		}
 		return nil
 	})
