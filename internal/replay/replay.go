@@ -58,6 +58,8 @@ type Result struct {
 	// that which preceded the transactions.
 	DiskWait      time.Duration
 	PrefetchWaits []PartyWait
+	// SubmissionDurations has the part of Durations.Execute that each submission took.
+	SubmissionDurations []time.Duration
 	// WasPreparedEarly says that the result of PrepareEarly was used.
 	WasPreparedEarly bool
 }
@@ -186,11 +188,15 @@ func (replayer *Replayer) computeOutcomes(prepared *Prepared, result *Result) (o
 		return nil, err
 	}
 	outcomes = make([]proof.Outcome, 0, executor.header.TransactionCount)
+	result.SubmissionDurations = make([]time.Duration, len(prepared.submissions))
+	startTime, elapsed := time.Now(), time.Duration(0)
 	for i := range prepared.submissions {
 		prefetchSubmission(&prepared.submissions[min(i+1, len(prepared.submissions)-1)])
 		if outcomes, err = executor.executeSubmission(outcomes, &prepared.submissions[i], result.Submissions[i]); err != nil {
 			return nil, err
 		}
+		result.SubmissionDurations[i] = time.Since(startTime) - elapsed
+		elapsed += result.SubmissionDurations[i]
 	}
 	if err := executor.storeUsage(); err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vinterhall/vinterdb/internal/network/admission"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/role/ordering"
@@ -179,6 +180,9 @@ func (branch *Branch) orderChange(change *proof.ConfigChange) (proof.Height, err
 
 // ObservePartyClock implements ordering.Sequencer. This service has one clock.
 func (sequencer) ObservePartyClock(proof.PartyID, proof.Timestamp) {}
+
+// ObserveReplay implements ordering.Sequencer. This service throttles no party.
+func (sequencer) ObserveReplay(proof.NodeID, admission.Report) {}
 
 // ObserveProgress implements ordering.Sequencer. This service does not wait for replay.
 func (sequencer) ObserveProgress(proof.PartyID, proof.Height) {}

@@ -20,6 +20,8 @@ type Status struct {
 	Warning string `json:"warning,omitempty"`
 	// Alarms are the integrity alarms that no operator has acknowledged. An outage is never an alarm.
 	Alarms []alarmstore.Alarm `json:"alarms"`
+	// Throttles are the parties that the log leader slows. A log node knows them only while it leads.
+	Throttles []ThrottleStatus `json:"throttles,omitempty"`
 
 	// Height is the newest checkpointed height on a log node, and the newest replayed one elsewhere.
 	Height proof.Height `json:"height"`
@@ -60,6 +62,13 @@ type PartyStatus struct {
 	Party string `json:"party"`
 	// CountersignedHeight is as in Status.
 	CountersignedHeight proof.Height `json:"countersigned_height,omitzero"`
+}
+
+// ThrottleStatus is the limit on one party's rate.
+type ThrottleStatus struct {
+	Party                 string `json:"party"`
+	TransactionsPerSecond uint64 `json:"transactions_per_second"`
+	Reason                string `json:"reason"`
 }
 
 // DetailForked is the Status.Detail of a party node that knows of a proven fork.

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/network/admission"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -26,8 +28,6 @@ const (
 	minUploadBytesPerSecond = 1 << 20
 	// maxQueuedBytes bounds the submissions that wait for the socket. The last one may exceed it.
 	maxQueuedBytes = 32 << 20
-	// progressReportBytes is the replayed ledger size after which the leader is told at once.
-	progressReportBytes = 256 << 10
 )
 
 // EventKind classifies an Event.
@@ -71,6 +71,8 @@ type Client struct {
 	config Config
 	// eventMutex keeps events in the order of the changes that cause them. It is taken before mutex.
 	eventMutex sync.Mutex
+	// throttles is nil without a leader.
+	throttles atomic.Pointer[[]admission.Throttle]
 
 	mutex      sync.Mutex
 	leader     *session
@@ -93,6 +95,8 @@ type session struct {
 	uploadEnd   time.Time
 	queue       []request
 	queuedBytes int
+	// replayReport is the encoded report that has not been sent, or nil.
+	replayReport []byte
 }
 
 type request struct {
@@ -163,9 +167,38 @@ func (client *Client) ReportProgress(batch *proof.Batch) {
 	defer client.mutex.Unlock()
 	client.replayedHeight = batch.Header.Height
 	client.unreportedBytes += len(batch.Encoded)
-	if client.unreportedBytes >= progressReportBytes && client.leader != nil {
+	if client.unreportedBytes >= admission.ProgressReportBytes && client.leader != nil {
 		client.leader.wakeWriter()
 	}
+}
+
+// ReportReplay sends report to the leader, if there is one. It does not block.
+func (client *Client) ReportReplay(report admission.Report) {
+	encoded := report.Encode()
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if leader := client.leader; leader != nil && leader.conn.Revision() >= transport.RevisionFormat4 {
+		leader.replayReport = encoded
+		leader.wakeWriter()
+	}
+}
+
+// ListThrottles returns the parties that the leader slows. It takes no lock, and the caller must not modify the list.
+func (client *Client) ListThrottles() []admission.Throttle {
+	if throttles := client.throttles.Load(); throttles != nil {
+		return *throttles
+	}
+	return nil
+}
+
+// FindThrottle returns the leader's limit on party, if there is one. It takes no lock.
+func (client *Client) FindThrottle(party proof.PartyID) (admission.Throttle, bool) {
+	for _, throttle := range client.ListThrottles() {
+		if throttle.Party == party {
+			return throttle, true
+		}
+	}
+	return admission.Throttle{}, false
 }
 
 func (session *session) wakeWriter() {
@@ -206,28 +239,31 @@ func (client *Client) writeFrames(ctx context.Context, current *session) {
 		case <-current.wakeup:
 		}
 		client.mutex.Lock()
-		queue, pingInterval := current.queue, followerPingInterval
+		queue, replayReport, pingInterval := current.queue, current.replayReport, followerPingInterval
 		if uploadTime := time.Duration(current.queuedBytes) * time.Second / minUploadBytesPerSecond; uploadTime > current.uploadTime {
 			current.uploadTime, current.uploadEnd = uploadTime, time.Now().Add(uploadTime)
 			client.resetCloseTimer(current)
 		}
-		current.queue, current.queuedBytes = nil, 0
+		current.queue, current.queuedBytes, current.replayReport = nil, 0, nil
 		var progress []byte
 		if client.leader == current {
 			pingInterval = leaderPingInterval
-			if client.replayedHeight > 0 && (client.unreportedBytes >= progressReportBytes || time.Since(lastPing) >= pingInterval) {
+			if client.replayedHeight > 0 && (client.unreportedBytes >= admission.ProgressReportBytes || time.Since(lastPing) >= pingInterval) {
 				progress, client.unreportedBytes = canon.AppendUvarint(nil, client.replayedHeight), 0
 			}
 		}
 		client.mutex.Unlock()
 
-		if client.config.Now != nil && current.conn.Revision() >= transport.RevisionPartyClocks && time.Since(lastClockReport) >= followerPingInterval {
+		if client.config.Now != nil && time.Since(lastClockReport) >= followerPingInterval {
 			lastClockReport = time.Now()
 			_ = current.conn.Buffer(KindClock, canon.AppendVarint(nil, proof.NewTimestamp(client.config.Now())))
 		}
 		if progress != nil || time.Since(lastPing) >= pingInterval {
 			lastPing = time.Now()
 			_ = current.conn.Buffer(KindPing, progress)
+		}
+		if replayReport != nil {
+			_ = current.conn.Buffer(KindReplayReport, replayReport)
 		}
 		timer.Reset(pingInterval - time.Since(lastPing))
 		for _, queued := range queue {
@@ -264,7 +300,7 @@ func (client *Client) readFrames(current *session) error {
 		}
 		switch kind {
 		case KindStatus:
-			status, err := decodeStatus(payload)
+			status, err := decodeStatus(payload, current.conn.Revision())
 			if err != nil {
 				return err
 			}
@@ -295,10 +331,14 @@ func (client *Client) applyStatus(source *session, status Status) {
 	case status.IsLeader && (client.leader == nil || status.Term > client.leaderTerm):
 		client.leader, client.leaderTerm, kind = source, status.Term, EventLeaderChanged
 		// Until a leader has a report, nothing limits how far it orders ahead of replay.
-		client.unreportedBytes = progressReportBytes
+		client.unreportedBytes = admission.ProgressReportBytes
 		source.wakeWriter()
 	case !status.IsLeader && client.leader == source:
 		client.leader, kind = nil, EventLeaderLost
+		client.throttles.Store(nil)
+	}
+	if client.leader == source {
+		client.throttles.Store(&status.Throttles)
 	}
 	client.mutex.Unlock()
 	if kind != 0 {

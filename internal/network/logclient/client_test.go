@@ -68,10 +68,10 @@ func TestFollowsHighestTermAndKeepsOrder(t *testing.T) {
 	client, events, connections := startClient(t)
 	require.ErrorIs(t, client.Submit(1, nil), ErrNoLeader)
 	for index, term := range []uint64{2, 3} {
-		require.NoError(t, connections[index].Send(KindStatus, Status{term, true}.Encode()))
+		require.NoError(t, connections[index].Send(KindStatus, Status{Term: term, IsLeader: true}.Encode(transport.RevisionFormat4)))
 		require.Equal(t, Event{Kind: EventLeaderChanged}, <-events)
 	}
-	require.NoError(t, connections[2].Send(KindStatus, Status{1, true}.Encode()))
+	require.NoError(t, connections[2].Send(KindStatus, Status{Term: 1, IsLeader: true}.Encode(transport.RevisionFormat4)))
 	require.NoError(t, connections[2].Send(KindReply, Reply{RequestID: 7, Code: CodeOverloaded}.Encode()))
 	require.Equal(t, Event{EventRejected, 7, ErrOverloaded}, <-events)
 
@@ -95,7 +95,7 @@ func TestFollowsHighestTermAndKeepsOrder(t *testing.T) {
 func TestEachNewLeaderGetsAProgressReportBeforeASubmission(t *testing.T) {
 	client, events, connections := startClient(t)
 	for index, conn := range connections {
-		require.NoError(t, conn.Send(KindStatus, Status{uint64(index + 1), true}.Encode()))
+		require.NoError(t, conn.Send(KindStatus, Status{Term: uint64(index + 1), IsLeader: true}.Encode(transport.RevisionFormat4)))
 		require.Equal(t, Event{Kind: EventLeaderChanged}, <-events)
 		if index == 0 {
 			client.ReportProgress(&proof.Batch{Header: proof.Header{Height: 7}})
@@ -117,7 +117,7 @@ func TestEachNewLeaderGetsAProgressReportBeforeASubmission(t *testing.T) {
 func TestSlowUploadBoundsQueueAndKeepsLeader(t *testing.T) {
 	client, events, connections := startClient(t)
 	content := make([]byte, maxQueuedBytes)
-	require.NoError(t, connections[0].Send(KindStatus, Status{1, true}.Encode()))
+	require.NoError(t, connections[0].Send(KindStatus, Status{Term: 1, IsLeader: true}.Encode(transport.RevisionFormat4)))
 	require.Equal(t, Event{Kind: EventLeaderChanged}, <-events)
 	var err error
 	for attempt := 0; attempt < 8 && err == nil; attempt++ {
@@ -129,18 +129,20 @@ func TestSlowUploadBoundsQueueAndKeepsLeader(t *testing.T) {
 
 func TestSilentLeaderIsDropped(t *testing.T) {
 	client, events, connections := startClient(t)
-	require.NoError(t, connections[0].Send(KindStatus, Status{1, true}.Encode()))
+	require.NoError(t, connections[0].Send(KindStatus, Status{Term: 1, IsLeader: true}.Encode(transport.RevisionFormat4)))
 	require.Equal(t, Event{Kind: EventLeaderChanged}, <-events)
 	require.Equal(t, Event{Kind: EventLeaderLost}, <-events)
 	require.False(t, client.HasLeader())
 }
 
 func FuzzDecodeFrames(f *testing.F) {
-	f.Add(Status{3, true}.Encode())
+	f.Add(Status{Term: 3, IsLeader: true}.Encode(transport.RevisionFormat4))
 	f.Add(Reply{1 << 40, CodeInvalid, 5, "reason"}.Encode())
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if status, err := decodeStatus(payload); err == nil {
-			require.Equal(t, payload, status.Encode())
+		if status, err := decodeStatus(payload, transport.RevisionFormat4); err == nil {
+			actual, err := decodeStatus(status.Encode(transport.RevisionFormat4), transport.RevisionFormat4)
+			require.NoError(t, err)
+			require.Equal(t, status, actual)
 		}
 		if reply, err := decodeReply(payload); err == nil {
 			require.Equal(t, payload, reply.Encode())

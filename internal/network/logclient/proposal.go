@@ -93,7 +93,7 @@ func exchangeProposal(conn *transport.Conn, change *proof.ConfigChange) (proof.H
 	if err := conn.Send(KindPing, nil); err != nil {
 		return 0, err
 	}
-	if status, err := receiveFrame(conn, KindStatus, decodeStatus); err != nil || !status.IsLeader {
+	if status, err := receiveFrame(conn, KindStatus, func(payload []byte) (Status, error) { return decodeStatus(payload, conn.Revision()) }); err != nil || !status.IsLeader {
 		return 0, cmp.Or(err, fmt.Errorf("a log node that is not the leader refuses the change: %.512q", reply.Detail))
 	}
 	return 0, reply.Err()

@@ -21,7 +21,7 @@ func TestOnlyTheLeadersRefusalOfAProposalIsFinal(t *testing.T) {
 				switch {
 				case err != nil:
 				case kind == KindPing:
-					err = conn.Send(KindStatus, Status{Term: 1, IsLeader: isLeader}.Encode())
+					err = conn.Send(KindStatus, Status{Term: 1, IsLeader: isLeader}.Encode(transport.RevisionFormat4))
 				case !isLeader:
 					refusalCount.Add(1)
 					err = conn.Send(KindReply, Reply{Code: CodeInvalid, Detail: "unsupported format version"}.Encode())

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/vinterhall/vinterdb/internal/network/admission"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
@@ -24,8 +26,10 @@ const (
 	KindStatus
 	// KindReply holds a Reply.
 	KindReply
-	// KindClock holds the sender's wall clock, a varint. It requires transport.RevisionPartyClocks.
+	// KindClock holds the sender's wall clock, a varint.
 	KindClock
+	// KindReplayReport holds an admission.Report. It requires transport.RevisionFormat4.
+	KindReplayReport
 )
 
 // The reasons for which a request is refused.
@@ -44,16 +48,25 @@ var (
 type Status struct {
 	Term     uint64
 	IsLeader bool
+	// Throttles is immutable. It requires transport.RevisionFormat4.
+	Throttles []admission.Throttle
 }
 
-// Encode returns the payload of a KindStatus frame.
-func (status Status) Encode() []byte {
-	return canon.AppendBool(canon.AppendUvarint(nil, status.Term), status.IsLeader)
+// Encode returns the payload of a KindStatus frame for a peer of the given revision.
+func (status Status) Encode(revision transport.Revision) []byte {
+	payload := canon.AppendBool(canon.AppendUvarint(nil, status.Term), status.IsLeader)
+	if revision < transport.RevisionFormat4 {
+		return payload
+	}
+	return admission.AppendThrottles(payload, status.Throttles)
 }
 
-func decodeStatus(payload []byte) (Status, error) {
+func decodeStatus(payload []byte, revision transport.Revision) (Status, error) {
 	reader := canon.NewReader(payload)
 	status := Status{Term: reader.ReadUvarint(), IsLeader: reader.ReadBool()}
+	if revision >= transport.RevisionFormat4 {
+		status.Throttles = admission.ReadThrottles(&reader)
+	}
 	return status, reader.Finish()
 }
 

@@ -40,7 +40,7 @@ func (runtime *Runtime) RegisterLatencyHistogram(name, help string) prometheus.H
 
 func (runtime *Runtime) registerCommonMetrics() {
 	runtime.CommitTrace = committrace.New(runtime.Metrics)
-	runtime.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	runtime.Metrics.MustRegister(throttleCollector{runtime}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	runtime.RegisterCounter("network_sent_bytes_total", "Bytes sent to other nodes.", func() uint64 {
 		sent, _ := runtime.Endpoint.ByteCounts()
 		return sent

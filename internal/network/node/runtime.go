@@ -23,6 +23,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/base/tcp"
+	"github.com/vinterhall/vinterdb/internal/network/admission"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/committrace"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
@@ -62,6 +63,7 @@ type Runtime struct {
 
 	mux                *http.ServeMux
 	operatorTokenHash  [sha256.Size]byte
+	throttleSource     atomic.Pointer[func() []admission.Throttle]
 	tokenAuthenticator atomic.Pointer[func(string) (httpapi.Grant, error)]
 	statusSource       atomic.Pointer[func() httpapi.Status]
 }

@@ -27,6 +27,6 @@ func (runtime *Runtime) GetStatus() httpapi.Status {
 	membership := runtime.Endpoint.Membership()
 	status.NetworkID, status.Warning = membership.NetworkID, getFormatWarning(membership)
 	status.FormatVersion, status.SupportedFormatVersion = membership.FormatVersion, proof.FormatVersion
-	status.Alarms = runtime.Alarms.ListActive()
+	status.Alarms, status.Throttles = runtime.Alarms.ListActive(), runtime.listThrottles()
 	return status
 }

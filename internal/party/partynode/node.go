@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/network/admission"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/node"
@@ -58,9 +59,10 @@ type Node struct {
 	// Hashes finds the party's transactions by hash.
 	Hashes *hashindex.Indexer
 
-	history   *verifierclient.HistoryClient
-	tokenGate tokenGate
-	roots     *rootChecker // nil on a verifier
+	history     *verifierclient.HistoryClient
+	tokenGate   tokenGate
+	replayMeter *replayMeter
+	roots       *rootChecker // nil on a verifier
 	// isRebuilding is set while a damaged state awaits its replacement.
 	isRebuilding    atomic.Bool
 	runtime         *node.Runtime
@@ -107,7 +109,8 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	runtime.SetTokenAuthenticator(partyNode.tokenGate.authenticateToken)
 	runtime.ServeMembership(store)
 	statesync.Serve(runtime.Endpoint, partyNode.State)
-	runtime.Metrics.MustRegister(usageCollector{store, partyNode.State})
+	partyNode.replayMeter = &replayMeter{partyNode: partyNode, startTime: time.Now(), meter: admission.NewMeter(runtime.Self.Role)}
+	runtime.Metrics.MustRegister(usageCollector{store, partyNode.State}, partyNode.replayMeter)
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", partyNode.committedCount.Load)
 	runtime.RegisterCounter("aborted_transactions_total", "Replayed transactions of all parties that aborted.", partyNode.abortedCount.Load)
 	runtime.RegisterCounter("early_batches_total", "Replayed batches whose preparation began before their checkpoint arrived.", partyNode.earlyBatchCount.Load)

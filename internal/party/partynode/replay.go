@@ -30,6 +30,7 @@ func (partyNode *Node) replayLedger(ctx context.Context, onApplied func(*proof.B
 	}
 	return replayer.Run(ctx, readBatch, func(batch *proof.Batch, result *replay.Result) error {
 		partyNode.countOutcomes(result.Outcomes)
+		partyNode.replayMeter.observeBatch(batch, result)
 		if result.WasPreparedEarly {
 			partyNode.earlyBatchCount.Add(1)
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"github.com/vinterhall/vinterdb/internal/network/admission"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
@@ -34,6 +35,8 @@ type Sequencer interface {
 	Propose(client consensus.Client, requestID uint64, change *proof.ConfigChange)
 	// ObserveProgress reports that a node of party has replayed the ledger up to height.
 	ObserveProgress(party proof.PartyID, height proof.Height)
+	// ObserveReplay takes the report of a party node.
+	ObserveReplay(reporter proof.NodeID, report admission.Report)
 	// ObservePartyClock reports the wall clock of a node of party.
 	ObservePartyClock(party proof.PartyID, wallClock proof.Timestamp)
 }
@@ -94,10 +97,10 @@ func (server *ClientServer) writeFrames(ctx context.Context, session *clientSess
 				err = session.Flush()
 			}
 		case <-session.pings:
-			err = session.Send(logclient.KindStatus, status.Encode())
+			err = session.Send(logclient.KindStatus, status.Encode(session.Revision()))
 		case <-statusChanged:
 			status, statusChanged = server.sequencer.WatchStatus()
-			err = session.Send(logclient.KindStatus, status.Encode())
+			err = session.Send(logclient.KindStatus, status.Encode(session.Revision()))
 		}
 	}
 	return err
@@ -123,6 +126,12 @@ func (server *ClientServer) handleFrame(session *clientSession, kind byte, paylo
 		}
 		server.sequencer.ObservePartyClock(session.Peer().Party, wallClock)
 		return nil
+	case logclient.KindReplayReport:
+		report, err := admission.DecodeReport(payload)
+		if err == nil {
+			server.sequencer.ObserveReplay(session.Peer().ID, report)
+		}
+		return err
 	case logclient.KindSubmission:
 		handleRequest = server.handleSubmission
 	case logclient.KindProposal:
@@ -170,8 +179,10 @@ func (server *ClientServer) handleProposal(session *clientSession, requestID uin
 func (service *logNode) WatchStatus() (logclient.Status, <-chan struct{}) {
 	changed := service.statusChanges.Changed()
 	status := service.status.Load()
-	return logclient.Status{Term: status.Term, IsLeader: status.AcceptsRequests}, changed
+	return logclient.Status{Term: status.Term, IsLeader: status.AcceptsRequests, Throttles: service.listThrottles()}, changed
 }
+
+func (service *logNode) listThrottles() []admission.Throttle { return *service.throttles.Load() }
 
 func (service *logNode) GetLimits() *proof.Limits { return &service.store.Membership().Latest().Limits }
 
@@ -185,6 +196,10 @@ func (service *logNode) Submit(client consensus.Client, requestID uint64, submis
 
 func (service *logNode) ObserveProgress(party proof.PartyID, height proof.Height) {
 	service.update(func(core *consensus.Node) { core.ObserveProgress(party, height) })
+}
+
+func (service *logNode) ObserveReplay(reporter proof.NodeID, report admission.Report) {
+	service.update(func(core *consensus.Node) { core.ObserveReplay(reporter, report) })
 }
 
 func (service *logNode) ObservePartyClock(party proof.PartyID, wallClock proof.Timestamp) {

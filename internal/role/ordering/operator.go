@@ -33,6 +33,7 @@ func (service *logNode) registerOperatorInterface() {
 	runtime := service.runtime
 	runtime.ServeMembership(service.store)
 	runtime.HandleHTTP("POST "+ResumePath, httpapi.ScopeAdmin, integrity.NewDocumentHandler(service.handleResume))
+	runtime.SetThrottleSource(service.listThrottles)
 	runtime.SetStatusSource(service.buildStatus)
 
 	service.syncDuration = runtime.RegisterLatencyHistogram("log_sync_seconds", "Duration of a sync of the ledger.")

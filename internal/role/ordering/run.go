@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/admission"
 	"github.com/vinterhall/vinterdb/internal/network/committrace"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/lease"
@@ -51,6 +53,7 @@ type logNode struct {
 	failures     chan error
 
 	status        atomic.Pointer[consensus.Status]
+	throttles     atomic.Pointer[[]admission.Throttle]
 	statusChanges notify.Signal
 	// updateStart is the monotonic time at which the running update began, or 0.
 	updateStart atomic.Int64
@@ -196,7 +199,9 @@ func (service *logNode) update(input func(*consensus.Node)) {
 	if status.IsRecovering || status.Leader == 0 {
 		service.awaitedVoters.Store(new(service.core.ListAwaitedVoters()))
 	}
-	if published := service.status.Load(); published == nil || status != *published {
+	throttles := service.core.ListThrottles()
+	if published := service.status.Load(); published == nil || status != *published || !slices.Equal(throttles, service.listThrottles()) {
+		service.throttles.Store(new(throttles))
 		service.status.Store(new(status))
 		service.statusChanges.Broadcast()
 	}

@@ -31,6 +31,10 @@ func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.Co
 	if r.isDraining.Load() {
 		return txn.CommitResult{}, txn.ErrStopping
 	}
+	if err := r.submitter.checkThrottle(); err != nil {
+		r.refusedCount.Add(1)
+		return txn.CommitResult{}, err
+	}
 	start := time.Now()
 	release, err := r.pacer.admitBody(ctx, request.Body, request.RowBytes, r.Store().Snapshot().Catalog())
 	if err != nil {

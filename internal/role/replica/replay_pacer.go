@@ -46,7 +46,7 @@ const (
 )
 
 // replayPacer limits the share of replay time that this node's large transactions take: about half on an idle network,
-// and a tenth on a busy one. Every node replays in one order, and the log admits by bytes, so without it they would hold
+// and a tenth on a busy one. Every node replays in one order, and the log throttles only once replay is late, so without it they would hold
 // up the commits of all parties. The node's own replay and disk stand in for those of the others, which do the same work.
 type replayPacer struct {
 	inFlight     *semaphore.Weighted

@@ -163,7 +163,11 @@ func (s *submitter) sendIfDue() (time.Duration, bool) {
 			return sendTime.Sub(now), true
 		}
 		s.addQueueTime(time.Now())
-		submission := s.tracker.TakeSubmission(now, membership.Limits)
+		limits := membership.Limits
+		if throttle, found := s.log.FindThrottle(s.runtime.Self.Party); found {
+			limits.MaxSubmissionTransactions = min(limits.MaxSubmissionTransactions, throttle.GetMaxSubmissionCount())
+		}
+		submission := s.tracker.TakeSubmission(now, limits)
 		if count := len(submission.Transactions); count > 0 {
 			s.runtime.CommitTrace.Observe(committrace.Queue, s.totalQueueTime/time.Duration(count), count)
 			s.totalQueueTime = 0

@@ -2,7 +2,6 @@ package verifier
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
@@ -10,13 +9,29 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const submitterIdleTimeout = 10 * time.Second
+// resendPeriod is how long after a request a new leader gets it again.
+const resendPeriod = 10 * time.Second
 
-// submitter sends submissions without transactions, on a best-effort basis. A verifier rarely needs
-// one, so it is connected to the log only for a short time after each request.
+// submitter sends submissions without transactions, on a best-effort basis.
 type submitter struct {
-	runtime  *node.Runtime
-	requests chan proof.Hash
+	runtime       *node.Runtime
+	log           *logclient.Client
+	requests      chan proof.Hash
+	leaderChanges chan struct{}
+}
+
+func newSubmitter(runtime *node.Runtime) *submitter {
+	leaderChanges := make(chan struct{}, 1)
+	log := logclient.New(logclient.Config{
+		Endpoint: runtime.Endpoint, Membership: runtime.Endpoint.Membership, Logger: runtime.Logger,
+		OnEvent: func(event logclient.Event) {
+			// Events do not overlap, so the send cannot block.
+			if event.Kind == logclient.EventLeaderChanged && len(leaderChanges) == 0 {
+				leaderChanges <- struct{}{}
+			}
+		},
+	})
+	return &submitter{runtime, log, make(chan proof.Hash, 4), leaderChanges}
 }
 
 // requestSubmission never blocks. probe is the value of Submission.Probe, and may be zero.
@@ -28,44 +43,24 @@ func (submitter *submitter) requestSubmission(probe proof.Hash) {
 }
 
 func (submitter *submitter) run(ctx context.Context) error {
-	for {
+	runtime := submitter.runtime
+	var probe proof.Hash
+	for resendEnd := (time.Time{}); ; {
 		select {
-		case probe := <-submitter.requests:
-			submitter.submitUntilIdle(ctx, probe)
+		case probe = <-submitter.requests:
+			resendEnd = time.Now().Add(resendPeriod)
+		case <-submitter.leaderChanges:
+			if time.Now().After(resendEnd) {
+				continue
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-	}
-}
-
-func (submitter *submitter) submitUntilIdle(ctx context.Context, firstProbe proof.Hash) {
-	runtime := submitter.runtime
-	client := logclient.New(logclient.Config{
-		Endpoint: runtime.Endpoint, Membership: runtime.Endpoint.Membership, Logger: runtime.Logger,
-		OnEvent: func(event logclient.Event) {
-			if event.Kind == logclient.EventLeaderChanged {
-				submitter.requestSubmission(firstProbe)
-			}
-		},
-	})
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	running.Go(func() { _ = client.Run(ctx) }) // Run returns only ctx.Err().
-	for {
-		select {
-		case probe := <-submitter.requests:
-			// The incarnation is not registered, so replay rejects the submission and no state changes.
-			submission := proof.Submission{Node: runtime.Self.ID, Incarnation: 1, Sequence: 1, SignedTime: proof.NewTimestamp(runtime.Now()), Probe: probe}
-			submission.Sign(runtime.Endpoint.Membership(), runtime.PrivateKey)
-			if err := client.Submit(submission.Sequence, submission.Encoded); err != nil {
-				runtime.Logger.Debug("send an empty submission", "error", err)
-			}
-		case <-time.After(submitterIdleTimeout):
-			return
-		case <-ctx.Done():
-			return
+		// The incarnation is not registered, so replay rejects the submission and no state changes.
+		submission := proof.Submission{Node: runtime.Self.ID, Incarnation: 1, Sequence: 1, SignedTime: proof.NewTimestamp(runtime.Now()), Probe: probe}
+		submission.Sign(runtime.Endpoint.Membership(), runtime.PrivateKey)
+		if err := submitter.log.Submit(submission.Sequence, submission.Encoded); err != nil {
+			runtime.Logger.Debug("send an empty submission", "error", err)
 		}
 	}
 }

@@ -98,7 +98,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 	}
 	defer func() { err = errors.Join(err, keyIndex.Close()) }()
 
-	submitter := &submitter{runtime, make(chan proof.Hash, 4)}
+	submitter := newSubmitter(runtime)
 	shared := &environment{runtime, source.Ledger, source.State, source.ForkDetector, signatures, submitter}
 	earlierStatements := new(statementHistory)
 	onQuorum := func(statement proof.QuorumStatement) {
@@ -130,7 +130,8 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 	verifier.registerStatus()
 
 	group, ctx := errgroup.WithContext(ctx)
-	for _, run := range []func(context.Context) error{signer.run, (&gossip{shared, collector, witness, clocks}).run, submitter.run, verifier.runChecks, webConsole.Run} {
+	group.Go(func() error { return source.ReportReplay(ctx, submitter.log) })
+	for _, run := range []func(context.Context) error{signer.run, (&gossip{shared, collector, witness, clocks}).run, submitter.run, submitter.log.Run, verifier.runChecks, webConsole.Run} {
 		group.Go(func() error { return run(ctx) })
 	}
 	return errors.Join(group.Wait(), verifier.saveStatement(), earlierStatements.saveStatements(runtime))

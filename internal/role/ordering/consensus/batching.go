@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/network/admission"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -46,7 +47,6 @@ type batchPacer struct {
 	// budgetUsedUntil is the time up to which the submission budget has been spent.
 	budgetUsedUntil time.Duration
 	load            loadMeter
-	window          replayWindow
 }
 
 // loadMeter measures the traffic in consecutive windows. The first batch after loadWindow ends one.
@@ -88,7 +88,7 @@ func (queued *queuedSubmission) validate(membership *proof.Membership) error {
 }
 
 func (node *Node) rejectWaitingRequests() {
-	node.leadership.queue.drain(func(queued *queuedSubmission) bool {
+	node.leadership.queue.drain(func(proof.PartyID) bool { return true }, func(queued *queuedSubmission) bool {
 		queued.reject(logclient.CodeNotLeader)
 		return true
 	})
@@ -125,28 +125,33 @@ func (node *Node) advanceBatching() time.Duration {
 			// After a change, this also yields a checkpoint and a statement under the new membership.
 			node.proposeBatch(nil, nil)
 		default:
-			if deadline := leadership.getBatchDeadline(); node.now < deadline {
+			if deadline := node.getBatchDeadline(); node.now < deadline {
 				return deadline
 			}
-			freeBytes, retryTime := leadership.pacer.window.getFreeBytes(node.now)
-			if freeBytes == 0 {
-				return retryTime
-			}
-			node.proposeBatch(node.takeSubmissions(min(freeBytes, targetBatchBytes)), nil)
+			node.proposeBatch(node.takeSubmissions(), nil)
 		}
 	}
 	return noDeadline
 }
 
-func (leadership *leadership) getBatchDeadline() time.Duration {
-	switch pacer := &leadership.pacer; {
-	case leadership.queue.isEmpty():
+func (node *Node) getBatchDeadline() time.Duration {
+	leadership := node.leadership
+	pacer := &leadership.pacer
+	if leadership.queue.isEmpty() {
 		return pacer.closingDeadline
-	case len(leadership.uncheckpointed) == 0:
-		return max(pacer.idleDeadline, pacer.budgetUsedUntil-submissionBurst)
-	default:
-		return max(pacer.busyDeadline, pacer.budgetUsedUntil-submissionBurst)
 	}
+	deadline := max(pacer.busyDeadline, pacer.budgetUsedUntil-submissionBurst)
+	if len(leadership.uncheckpointed) == 0 {
+		deadline = max(pacer.idleDeadline, pacer.budgetUsedUntil-submissionBurst)
+	}
+	if node.now < deadline {
+		return deadline
+	}
+	deadline = pacer.closingDeadline
+	for _, waiting := range leadership.queue.backlogged {
+		deadline = min(deadline, node.getReadyTime(waiting.party))
+	}
+	return deadline
 }
 
 // BatchContent accumulates the submissions of one batch. The zero value is empty.
@@ -166,21 +171,25 @@ func (content *BatchContent) Add(submission *proof.Submission, limits *proof.Lim
 	return true
 }
 
-// takeSubmissions removes the content of the next batch from the queue. The last submission may exceed freeBytes.
-func (node *Node) takeSubmissions(freeBytes int) []proof.Submission {
+// takeSubmissions removes the content of the next batch from the queue. The last submission may exceed targetBatchBytes.
+func (node *Node) takeSubmissions() []proof.Submission {
 	membership, pacer := node.getMembership(), &node.leadership.pacer
 	budgetPerSubmission := time.Second / time.Duration(submissionBudgetFactor*membership.Limits.SubmissionsPerSecond)
 	var content BatchContent
-	node.leadership.queue.drain(func(queued *queuedSubmission) bool {
+	height, totalWeight := node.getLastEntry().Height+1, 0
+	isReady := func(party proof.PartyID) bool { return node.getReadyTime(party) <= node.now }
+	node.leadership.queue.drain(isReady, func(queued *queuedSubmission) bool {
 		// Limits and keys can have changed since the submission was admitted.
 		if err := queued.validate(membership); err != nil {
 			queued.rejectAsInvalid(err)
 			return true
 		}
-		if pacer.budgetUsedUntil-submissionBurst > node.now || estimateReplayBytes(content.size, content.transactionCount) >= freeBytes || !content.Add(&queued.submission, &membership.Limits) {
+		if pacer.budgetUsedUntil-submissionBurst > node.now || totalWeight >= targetBatchBytes || !content.Add(&queued.submission, &membership.Limits) {
 			return false
 		}
 		pacer.budgetUsedUntil = max(pacer.budgetUsedUntil, node.now) + budgetPerSubmission
+		totalWeight += admission.GetWeight(&queued.submission)
+		node.leadership.admission.Charge(node.now, queued.client.Peer().Party, height, &queued.submission)
 		return true
 	})
 	return content.Submissions
@@ -240,7 +249,6 @@ func (meter *loadMeter) computeGap() time.Duration {
 
 func (pacer *batchPacer) recordBatch(now time.Duration, batch *proof.Batch, limits proof.Limits) {
 	header := &batch.Header
-	pacer.window.addBatch(now, header.Height, estimateReplayBytes(len(batch.Encoded), len(batch.TransactionHashes)))
 	gap := pacer.load.addBatch(now, batch)
 	pacer.idleDeadline, pacer.busyDeadline = now+gap, now+max(gap, pipelineGap)
 	pacer.closingDeadline = noDeadline

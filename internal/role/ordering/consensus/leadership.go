@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/vinterhall/vinterdb/internal/network/admission"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -56,6 +57,7 @@ type leadership struct {
 	queue     fairQueue
 	proposals []proposal
 	pacer     batchPacer
+	admission *admission.Controller
 	// fenceHeight is a height that the log must reach, because a recovering node waits for it.
 	fenceHeight proof.Height
 }
@@ -70,7 +72,7 @@ type follower struct {
 }
 
 func (node *Node) beginLeadership() {
-	node.leadership = &leadership{nextTick: node.now + tickInterval, deadline: noDeadline, followers: map[proof.NodeID]*follower{}}
+	node.leadership = &leadership{nextTick: node.now + tickInterval, deadline: noDeadline, followers: map[proof.NodeID]*follower{}, admission: admission.NewController()}
 }
 
 func (leadership *leadership) getFollower(id proof.NodeID) *follower {
@@ -98,7 +100,7 @@ func (node *Node) advanceLeadership() time.Duration {
 	leadership := node.leadership
 	leadership.maxLateness = max(leadership.maxLateness, node.now-leadership.deadline)
 	node.handOverIfSlow()
-	leadership.deadline = min(node.advanceBatching(), leadership.nextTick)
+	leadership.deadline = min(leadership.admission.Advance(node.now, node.getMembership()), node.advanceBatching(), leadership.nextTick)
 	if node.now < leadership.pacer.busyDeadline+tickInterval {
 		leadership.deadline = min(leadership.deadline, node.now+latenessSampleInterval)
 	}

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
@@ -51,6 +50,7 @@ type fairQueue struct {
 }
 
 type partyQueue struct {
+	party       proof.PartyID
 	submissions []*queuedSubmission
 	cost        uint64
 	// startTime is the virtual time at which the first submission is due.
@@ -65,7 +65,7 @@ func (queue *fairQueue) push(party proof.PartyID, partyCount int, queued *queued
 	}
 	own := queue.parties[party]
 	if own == nil {
-		own = &partyQueue{}
+		own = &partyQueue{party: party}
 		queue.parties[party] = own
 	}
 	if len(own.submissions) == 0 {
@@ -81,17 +81,23 @@ func (queue *fairQueue) push(party proof.PartyID, partyCount int, queued *queued
 
 func (queue *fairQueue) isEmpty() bool { return len(queue.backlogged) == 0 }
 
-// drain offers submissions to take in fair order and removes them, until take reports false.
-func (queue *fairQueue) drain(take func(*queuedSubmission) bool) {
-	for !queue.isEmpty() {
-		next := slices.MinFunc(queue.backlogged, func(left, right *partyQueue) int { return cmp.Compare(left.startTime, right.startTime) })
-		first := next.submissions[0]
-		if !take(first) {
+// drain offers the submissions of the ready parties to take in fair order and removes them, until take reports false.
+func (queue *fairQueue) drain(isReady func(proof.PartyID) bool, take func(*queuedSubmission) bool) {
+	for {
+		var next *partyQueue
+		for _, candidate := range queue.backlogged {
+			if (next == nil || candidate.startTime < next.startTime) && isReady(candidate.party) {
+				next = candidate
+			}
+		}
+		if next == nil || !take(next.submissions[0]) {
 			return
 		}
+		first := next.submissions[0]
 		next.submissions[0], next.submissions = nil, next.submissions[1:]
-		queue.virtualTime = next.startTime
-		next.startTime += first.getCost()
+		// A party that was not ready gets no credit for that time.
+		queue.virtualTime = max(queue.virtualTime, next.startTime)
+		next.startTime = queue.virtualTime + first.getCost()
 		next.cost -= first.getCost()
 		if len(next.submissions) == 0 {
 			queue.backlogged = slices.DeleteFunc(queue.backlogged, func(other *partyQueue) bool { return other == next })

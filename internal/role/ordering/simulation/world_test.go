@@ -78,7 +78,11 @@ type world struct {
 }
 
 func newWorld(seed uint64, logNodeCount int, injected defect) *world {
-	genesis := prooftest.NewGenesis(2, 1, logNodeCount)
+	return newWorldWithParties(seed, 2, logNodeCount, injected)
+}
+
+func newWorldWithParties(seed uint64, partyCount, logNodeCount int, injected defect) *world {
+	genesis := prooftest.NewGenesis(partyCount, 1, logNodeCount)
 	genesis.SignatureVerifier = signatureVerifier
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0)), defect: injected, logger: slog.New(slog.DiscardHandler),

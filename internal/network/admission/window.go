@@ -1,0 +1,101 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	// maxPartyWeight is about a third of a second of replay for ordinary transactions.
+	maxPartyWeight = 4 << 20
+	// Beyond maxTotalWeight, a party may have only an equal share of it.
+	maxTotalWeight = 16 << 20
+	// ProgressReportBytes is the replayed ledger size after which a replica node reports its height at once.
+	ProgressReportBytes = maxPartyWeight / 4
+	// progressLifetime is how long a height, and a submission that is not reported as replayed, count.
+	progressLifetime = 3 * time.Second
+)
+
+// window bounds the weight that is ordered but not replayed. Unlike a throttle it needs no measurement, so it limits
+// the start of a flood, and a flood that saturates the parties' links before their replay.
+type window struct {
+	progress map[proof.PartyID]progressReport
+	// hasNewProgress is set if progress has changed since submissions was last compared with it.
+	hasNewProgress bool
+	// submissions are those that may be unreplayed, oldest first.
+	submissions   []unreplayedSubmission
+	weightByParty map[proof.PartyID]int
+	totalWeight   int
+}
+
+type progressReport struct {
+	height proof.Height
+	expiry time.Duration
+}
+
+type unreplayedSubmission struct {
+	height proof.Height
+	party  proof.PartyID
+	weight int
+	expiry time.Duration
+}
+
+// addProgress keeps the report of the party's fastest running node.
+func (w *window) addProgress(now time.Duration, party proof.PartyID, height proof.Height) {
+	if previous := w.progress[party]; height >= previous.height || now >= previous.expiry {
+		w.progress[party], w.hasNewProgress = progressReport{height, now + progressLifetime}, true
+	}
+}
+
+func (w *window) addSubmission(now time.Duration, party proof.PartyID, height proof.Height, weight int) {
+	w.removeSubmissions(now, 0)
+	w.submissions = append(w.submissions, unreplayedSubmission{height, party, weight, now + progressLifetime})
+	w.weightByParty[party] += weight
+	w.totalWeight += weight
+	w.hasNewProgress = true
+}
+
+func (w *window) removeSubmissions(now time.Duration, replayedHeight proof.Height) {
+	for len(w.submissions) > 0 && (w.submissions[0].height <= replayedHeight || now >= w.submissions[0].expiry) {
+		w.weightByParty[w.submissions[0].party] -= w.submissions[0].weight
+		w.totalWeight -= w.submissions[0].weight
+		w.submissions = w.submissions[1:]
+	}
+}
+
+func (w *window) isFull(party proof.PartyID, partyCount int) bool {
+	weight := w.weightByParty[party]
+	return weight >= maxPartyWeight || w.totalWeight >= maxTotalWeight && weight >= maxTotalWeight/partyCount
+}
+
+// getReadyTime returns now if party may submit, and otherwise when to ask again unless a report arrives first.
+func (w *window) getReadyTime(now time.Duration, party proof.PartyID, parties []proof.Party) time.Duration {
+	if !w.isFull(party, len(parties)) {
+		return now
+	}
+	if w.removeSubmissions(now, 0); w.hasNewProgress && len(w.submissions) > 0 {
+		w.hasNewProgress = false
+		w.removeSubmissions(now, w.findReplayedHeight(now, parties))
+	}
+	if w.isFull(party, len(parties)) {
+		return w.submissions[0].expiry
+	}
+	return now
+}
+
+// findReplayedHeight follows the faster half of the reporting parties, unless the others are at most a third of all.
+func (w *window) findReplayedHeight(now time.Duration, parties []proof.Party) proof.Height {
+	var heights []proof.Height
+	for index := range parties {
+		if report := w.progress[parties[index].ID]; now < report.expiry {
+			heights = append(heights, report.height)
+		}
+	}
+	slices.Sort(heights)
+	if index := max(len(heights)/2, len(parties)/3); index < len(heights) {
+		return heights[index]
+	}
+	return w.submissions[len(w.submissions)-1].height
+}

@@ -1,0 +1,57 @@
+package admission
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
+)
+
+func newMembership(t *testing.T, partyCount, replicaCount int) *proof.Membership {
+	history, err := proof.NewMembershipHistory(prooftest.NewGenesis(partyCount, replicaCount, 1))
+	require.NoError(t, err)
+	return history.Latest()
+}
+
+func TestWindowFollowsTheFasterHalfOfTheParties(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		partyCount      int
+		reportedHeights []proof.Height
+		isOpen          bool
+	}{
+		"no reports":                {3, nil, true},
+		"all behind":                {3, []proof.Height{9, 9, 9}, false},
+		"one lies":                  {3, []proof.Height{9, 1000, 9}, false},
+		"one is slow":               {3, []proof.Height{10, 1, 10}, true},
+		"one of two":                {2, []proof.Height{1, 10}, true},
+		"one of two reports":        {2, []proof.Height{9}, false},
+		"only a third reports":      {6, []proof.Height{1, 1}, true},
+		"more than a third reports": {6, []proof.Height{1, 1, 1}, false},
+	} {
+		controller, membership := NewController(), newMembership(t, testCase.partyCount, 1)
+		controller.Charge(0, 1, 10, &proof.Submission{Encoded: make([]byte, maxPartyWeight)})
+		for index, height := range testCase.reportedHeights {
+			controller.AddProgress(0, proof.PartyID(index+1), height)
+			controller.AddProgress(0, proof.PartyID(index+1), 0) // a sibling that is catching up
+		}
+		require.Zero(t, controller.GetReadyTime(0, 2, membership), name)
+		readyTime := controller.GetReadyTime(0, 1, membership)
+		require.Equal(t, testCase.isOpen, readyTime == 0, name)
+		require.Equal(t, readyTime, controller.GetReadyTime(readyTime, 1, membership), name)
+	}
+}
+
+func TestWindowBoundsTheTotalWeight(t *testing.T) {
+	const partyCount = 8
+	controller, membership := NewController(), newMembership(t, partyCount, 1)
+	for party := proof.PartyID(1); party <= partyCount; party++ {
+		controller.AddProgress(0, party, 1)
+		if party < partyCount {
+			controller.Charge(0, party, 2, &proof.Submission{Encoded: make([]byte, maxPartyWeight-1)})
+		}
+	}
+	require.Positive(t, controller.GetReadyTime(0, 1, membership))
+	require.Zero(t, controller.GetReadyTime(0, partyCount, membership))
+}
