@@ -29,6 +29,7 @@ type benchmark struct {
 // report is the result for one row count.
 type report struct {
 	Start  startReport  `json:"start,omitzero"`
+	Load   loadReport   `json:"load,omitzero"`
 	WarmUp replayReport `json:"warm_up,omitzero"`
 	replayReport
 	PeakMemoryMiB int64         `json:"peak_memory_mib"`
@@ -42,6 +43,20 @@ type startReport struct {
 	OpenMilliseconds     int64  `json:"open_ms"`
 	TotalMilliseconds    int64  `json:"total_ms"`
 	ReplayedTransactions uint64 `json:"replayed_transactions"`
+}
+
+// loadReport describes generating, storing and replaying rows. The times are per row.
+type loadReport struct {
+	RowsPerSecond   float64 `json:"rows_per_second"`
+	CPUMicroseconds float64 `json:"cpu_us"`
+	stageReport
+}
+
+// stageReport has the elapsed times of replay's stages. The last two are serial, so the longer one bounds the rate.
+type stageReport struct {
+	PrepareMicroseconds float64 `json:"prepare_us"`
+	ExecuteMicroseconds float64 `json:"execute_us"`
+	CommitMicroseconds  float64 `json:"commit_us"`
 }
 
 // replayReport describes the replay of stored batches. CPU time includes garbage collection, and the
@@ -68,6 +83,7 @@ type replayReport struct {
 		DelayedReads   float64 `json:"delayed_reads,omitzero"`
 		Allocations    float64 `json:"allocations"`
 		AllocatedBytes float64 `json:"allocated_bytes"`
+		stageReport
 	} `json:"per_transaction"`
 }
 
@@ -125,6 +141,45 @@ func (run *benchmark) waitUntilIdle(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// startProfile starts --cpu-profile, if that is set.
+func (run *benchmark) startProfile() (stop func(), _ error) {
+	if run.options.cpuProfile == "" {
+		return func() {}, nil
+	}
+	file, err := os.Create(run.options.cpuProfile)
+	if err != nil {
+		return nil, err
+	}
+	stop = func() {
+		pprof.StopCPUProfile()
+		_ = file.Close() // The profile has been written.
+	}
+	return stop, pprof.StartCPUProfile(file)
+}
+
+// measureLoad loads up to rowCount rows.
+func (run *benchmark) measureLoad(ctx context.Context, rowCount uint64) (result loadReport, _ error) {
+	stopProfile, err := run.startProfile()
+	if err != nil {
+		return result, err
+	}
+	defer stopProfile()
+	initialCount, start, before := run.generator.RowCount, time.Now(), run.totals
+	_, cpuBefore := readUsage()
+	if err := run.loadRows(ctx, rowCount); err != nil || run.generator.RowCount == initialCount {
+		return result, err
+	}
+	_, cpuAfter := readUsage()
+	addedCount := run.generator.RowCount - initialCount
+	return loadReport{
+		math.Round(float64(addedCount) / time.Since(start).Seconds()), averageMicroseconds(cpuAfter-cpuBefore, addedCount), run.totals.averageStages(&before, addedCount),
+	}, nil
+}
+
+func averageMicroseconds(total time.Duration, count uint64) float64 {
+	return math.Round(float64(total)/float64(count)) / 1000
+}
+
 // injectReadLatency applies --read-latency to the following reads.
 func (run *benchmark) injectReadLatency() error {
 	if !run.options.hasColdRows {
@@ -139,17 +194,11 @@ func (run *benchmark) measureReplay(ctx context.Context, lastHeight proof.Height
 	if err := errors.Join(run.waitUntilIdle(ctx), visitFiles(run.options.ledgerDirectory, evictFile)); err != nil {
 		return result, err
 	}
-	if run.options.cpuProfile != "" {
-		file, err := os.Create(run.options.cpuProfile)
-		if err != nil {
-			return result, err
-		}
-		defer file.Close()
-		if err := pprof.StartCPUProfile(file); err != nil {
-			return result, err
-		}
-		defer pprof.StopCPUProfile()
+	stopProfile, err := run.startProfile()
+	if err != nil {
+		return result, err
 	}
+	defer stopProfile()
 	var memoryBefore, memoryAfter runtime.MemStats
 	runtime.ReadMemStats(&memoryBefore)
 	result.Rows, result.Cores = run.countRows(), runtime.GOMAXPROCS(0)
@@ -184,6 +233,7 @@ func (run *benchmark) measureReplay(ctx context.Context, lastHeight proof.Height
 	result.TransactionsPerSecond = math.Round(float64(result.Transactions) / elapsed.Seconds())
 	average := &result.PerTransaction
 	average.CPUMicroseconds = computeAverage(float64((cpuAfter - cpuBefore).Microseconds()))
+	average.stageReport = after.averageStages(&before, result.Transactions)
 	average.LedgerBytes = computeAverage(float64(after.ledgerBytes - before.ledgerBytes))
 	average.DiskWrittenBytes = computeAverage(bytesPerBlock * float64(usageAfter.Oublock-usageBefore.Oublock))
 	average.DiskReadBytes = computeAverage(bytesPerBlock * float64(usageAfter.Inblock-usageBefore.Inblock))

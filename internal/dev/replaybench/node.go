@@ -47,10 +47,24 @@ type partyNode struct {
 }
 
 // totals count what the process has replayed.
-type totals struct{ batchCount, submissionCount, transactionCount, abortCount, ledgerBytes, stalledBatchCount uint64 }
+type totals struct {
+	batchCount, submissionCount, transactionCount, abortCount, ledgerBytes, stalledBatchCount uint64
+	durations                                                                                 replay.StageDurations
+}
+
+// averageStages divides the times since before by count.
+func (totals *totals) averageStages(before *totals, count uint64) stageReport {
+	start, end := before.durations, totals.durations
+	return stageReport{
+		averageMicroseconds(end.Prepare-start.Prepare, count), averageMicroseconds(end.Execute-start.Execute, count), averageMicroseconds(end.Commit-start.Commit, count),
+	}
+}
 
 func (totals *totals) addBatch(batch *proof.Batch, result *replay.Result) {
 	totals.batchCount++
+	totals.durations.Prepare += result.Durations.Prepare
+	totals.durations.Execute += result.Durations.Execute
+	totals.durations.Commit += result.Durations.Commit
 	if result.DiskWait > 0 {
 		totals.stalledBatchCount++
 	}

@@ -67,7 +67,7 @@ func (run *benchmark) measureGenerated(ctx context.Context) (err error) {
 		return err
 	}
 	for _, rowCount := range run.options.rowCounts {
-		if err := run.loadRows(ctx, uint64(rowCount)); err != nil {
+		if result.Load, err = run.measureLoad(ctx, uint64(rowCount)); err != nil {
 			return err
 		}
 		if run.options.transactionCount > 0 {
