@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -168,6 +170,64 @@ func (ledger *coldLedger) replayCold(t testing.TB, cacheBytes int64) (run coldRe
 	require.NoError(t, err)
 	require.Equal(t, expected, run.results[len(run.results)-1].ResultLeaf)
 	return run
+}
+
+// requireOverlappingReads needs a synctest bubble, in which only waiting for the disk takes time.
+func requireOverlappingReads(t *testing.T, ledger *coldLedger, name string) coldReplay {
+	t.Helper()
+	const minReadCount, minOverlap = 200, 5
+	run := ledger.replayCold(t, 64<<20)
+	require.Greater(t, run.readCount, int64(minReadCount), name)
+	require.Less(t, run.duration, time.Duration(run.readCount)*coldReadLatency/minOverlap, "%s: readCount=%d", name, run.readCount)
+	ledger.saveState(t)
+	return run
+}
+
+func TestNoStatementReadsTheDiskSerially(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount = 300
+		ledger := newColdLedger(t, 10_000, strings.Repeat("x", 2000))
+		for _, statement := range coldStatements {
+			for _, writesPerTransaction := range []int{1, writeCount} {
+				ledger.commitStatements(statement, writeCount, writesPerTransaction, 8)
+				requireOverlappingReads(t, ledger, fmt.Sprintf("%s, writesPerTransaction=%d", statement.name, writesPerTransaction))
+			}
+		}
+		position := startAlter(t, ledger.Ledger, "copies", func(schema *table.Schema) {
+			addForeignKey(schema, "by_code", quantityColumn, ledger.parent.ID, quantityColumn)
+		})
+		require.Equal(t, proof.OutcomeCommitted, finishAlter(t, ledger.Ledger, position).Code)
+		requireOverlappingReads(t, ledger, "job that checks parents")
+		// The updates have scattered the versions of these rows.
+		var updates []txbody.Write
+		for _, id := range ledger.ids[ledger.usedIDCount:] {
+			updates = append(updates, updateItem(ledger.parent, id, ledger.getCode(id), strings.Repeat("y", 2000)))
+		}
+		ledger.CommitWrites(1, ledger.parent, updates...)
+		ledger.saveState(t)
+		position = startAlter(t, ledger.Ledger, "parent", addCheck)
+		require.Equal(t, proof.OutcomeCommitted, finishAlter(t, ledger.Ledger, position).Code)
+		requireOverlappingReads(t, ledger, "job that scans")
+	})
+}
+
+func TestWaitForPrefetchedRowsIsChargedToTheirParty(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		ledger := newColdLedger(t, 2000, strings.Repeat("x", 2000))
+		ledger.commitStatements(coldStatements[0], 500, 1, 1)
+		waits := map[proof.PartyID]time.Duration{}
+		run := requireOverlappingReads(t, ledger, "updates")
+		for _, result := range run.results {
+			for _, wait := range result.PrefetchWaits {
+				waits[wait.Party] += wait.Duration
+			}
+		}
+		require.Len(t, waits, 1)
+		require.Positive(t, waits[2])
+		require.LessOrEqual(t, waits[2], run.duration)
+	})
 }
 
 // BenchmarkColdStatements replays 4,000 writes on a million parent rows, with empty caches and a disk of 1 ms.
