@@ -22,7 +22,8 @@ func (run *commandRun) reserveAutoIncrement(command txbody.ReserveAutoIncrement)
 
 // advanceCounter takes count values of the table, none below minimum, for party.
 func (executor *executor) advanceCounter(party proof.PartyID, schema *table.Schema, count, minimum uint64) (first uint64, _ error) {
-	if !schema.Policy.Insert.Allows(party) && !controlsTable(party, schema) {
+	isImporter := schema.Policy.Import.Party == party && int64(executor.header.Timestamp) < schema.Policy.Import.EndTime
+	if !schema.Policy.Insert.Allows(party) && !isImporter && !controlsTable(party, schema) {
 		return 0, newAbort(proof.OutcomePermissionDenied, "insert").withTable(schema.ID)
 	}
 	next, err := catalog.ReadCounter(executor.getData, schema.ID)

@@ -90,7 +90,7 @@ func (executor *executor) checkNetChanges(schema *table.Schema) (err error) {
 		err = executor.chargeWork(len(executor.changes.rows))
 	}
 	for i := 0; i < len(executor.changes.rows) && err == nil; i++ {
-		if change := &executor.changes.rows[i]; change.schema == schema {
+		if change := &executor.changes.rows[i]; change.schema == schema && !change.isImport() {
 			if err = executor.checkUpdatedColumns(change); err == nil && plan != nil {
 				err = executor.addToTotals(plan, change)
 			}

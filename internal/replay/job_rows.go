@@ -246,7 +246,10 @@ func (executor *executor) convertRow(plan *jobPlan, key, row []byte) (targetKey,
 	if !isValidKeyLength(targetKey) {
 		return nil, nil, newKeyLengthAbort().withRow(plan.Table, key)
 	}
-	executor.rowBuffer = plan.Target.AppendRow(executor.rowBuffer[:0], converted)
+	if executor.rowBuffer = executor.rowBuffer[:0]; table.IsImportedRow(row) {
+		executor.rowBuffer = table.AppendImportLabel(executor.rowBuffer)
+	}
+	executor.rowBuffer = plan.Target.AppendRow(executor.rowBuffer, converted)
 	return targetKey, executor.retained.copyBytes(executor.rowBuffer), nil
 }
 

@@ -11,6 +11,8 @@ func (executor *executor) checkPolicy(change *rowChange) error {
 	policy := &change.schema.Policy
 	kind, rule := table.WriteUpdate, "update"
 	switch {
+	case change.isImport():
+		return executor.evaluatePolicyCheck(change)
 	case change.oldRow == nil:
 		kind, rule = table.WriteInsert, "insert"
 	case policy.AppendOnly:

@@ -10,6 +10,8 @@ import (
 
 func (change *rowChange) getCheckKind() policy.CheckKind {
 	switch {
+	case change.isImport():
+		return policy.ImportCheck
 	case change.oldRow == nil:
 		return policy.InsertCheck
 	case change.newRow == nil:

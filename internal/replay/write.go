@@ -75,6 +75,11 @@ func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write
 			key = existingKey
 		}
 	}
+	if write.IsImport || schema.Policy.Import.Party != 0 {
+		if err := executor.checkImport(schema, key, write); err != nil {
+			return 0, err
+		}
+	}
 	currentRow, lastWriter, err := executor.getRow(schema.ID, key)
 	if err != nil {
 		return 0, err
@@ -104,6 +109,8 @@ func (executor *executor) computeChange(
 ) (_ txbody.Effect, err error) {
 	schema, key, currentRow, effect := change.schema, change.key, change.oldRow, txbody.EffectChanged
 	switch {
+	case currentRow == nil && write.IsImport:
+		change.newRow, effect = executor.labelImportedRow(write.Row), txbody.EffectInserted
 	case currentRow == nil && !write.Kind.HasKey():
 		change.newRow, effect = write.Row, txbody.EffectInserted
 	case currentRow == nil && write.Kind.IsDeferred():

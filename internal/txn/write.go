@@ -76,6 +76,15 @@ func (transaction *Transaction) Insert(schema *table.Schema, values []table.Valu
 	return transaction.finishWrite(write, values, table.AllColumns)
 }
 
+// Import is Insert under the table's table.ImportGrant.
+func (transaction *Transaction) Import(schema *table.Schema, values []table.Value) error {
+	err := transaction.Insert(schema, values)
+	if err == nil {
+		transaction.writes[len(transaction.writes)-1].IsImport = true
+	}
+	return err
+}
+
 // ReadInsertedKeys follows an Insert whose caller would have handled a duplicate, so a concurrent one must be a
 // conflict. An autocommit statement needs no such read, because it runs again after either abort.
 func (transaction *Transaction) ReadInsertedKeys() {

@@ -20,6 +20,8 @@ type ExportDocument struct {
 type VerifiedExport struct {
 	*VerifiedSubject
 	Summary proof.TableSummary
+	// ImportedRowCount counts the rows of the last VerifyStream for which table.IsImportedRow is true.
+	ImportedRowCount uint64
 }
 
 // Verify checks every member of the document.
@@ -35,7 +37,7 @@ func (document *ExportDocument) Verify(trust *proof.Trust) (*VerifiedExport, err
 	if err != nil {
 		return nil, err
 	}
-	return &VerifiedExport{subject, summary}, nil
+	return &VerifiedExport{VerifiedSubject: subject, Summary: summary}, nil
 }
 
 // VerifyStream checks a version stream in O(log n) memory and passes each row to visit, in the order
@@ -43,6 +45,7 @@ func (document *ExportDocument) Verify(trust *proof.Trust) (*VerifiedExport, err
 // only if the result is nil, so visit must not publish them earlier.
 func (export *VerifiedExport) VerifyStream(stream io.Reader, visit func(values []table.Value) error) error {
 	values := make([]table.Value, len(export.Schema.Columns))
+	export.ImportedRowCount = 0
 	return verifyStream(stream, export.Summary, true, func(_ proof.VersionIndex, encoded []byte) error {
 		version, err := proof.DecodeVersion(encoded)
 		if err != nil || version.IsTombstone {
@@ -50,6 +53,9 @@ func (export *VerifiedExport) VerifyStream(stream io.Reader, visit func(values [
 		}
 		if err := export.Schema.DecodeRow(values, version.Row); err != nil {
 			return err
+		}
+		if table.IsImportedRow(version.Row) {
+			export.ImportedRowCount++
 		}
 		return visit(values)
 	})

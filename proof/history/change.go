@@ -72,6 +72,11 @@ type Origin struct {
 // IsRowChange reports whether the change concerns one row, and not the table.
 func (change *Change) IsRowChange() bool { return change.Key != nil }
 
+// IsImported reports whether the row, as the change leaves or deletes it, stems from an import that the policy's checks did not apply to.
+func (change *Change) IsImported() bool {
+	return table.IsImportedRow(change.Row) || change.Row == nil && table.IsImportedRow(change.OldRow)
+}
+
 // HasAuthor reports whether the transaction at Position made the change.
 func (change *Change) HasAuthor() bool { return change.Operation != OperationCopy }
 

@@ -151,7 +151,11 @@ func (renderer *bundleRenderer) writeChange(change *Change) {
 	if change.Operation == history.OperationCopy {
 		renderer.writeElements("h3", timeText+": the new table started with this row")
 	} else {
-		renderer.writeElements("h3", fmt.Sprintf("%s: %s %s", timeText, change.Party, operationPhrases[change.Operation]))
+		phrase := operationPhrases[change.Operation]
+		if change.IsImported && change.Operation == history.OperationInsert {
+			phrase = "imported a row"
+		}
+		renderer.writeElements("h3", fmt.Sprintf("%s: %s %s", timeText, change.Party, phrase))
 		renderer.writeSentences("small", fmt.Sprintf("User %s, height %d, transaction %d", display.Quote(change.User), change.Height, change.Position))
 	}
 	switch {

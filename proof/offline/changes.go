@@ -22,6 +22,8 @@ type Change struct {
 	// Values is the row as it was written, or the primary key of a deleted row. OldValues is the row that it replaced.
 	Values    Values `json:"values,omitempty"`
 	OldValues Values `json:"old_values,omitempty"`
+	// IsImported is history.Change.IsImported.
+	IsImported bool `json:"imported,omitempty"`
 	// DiscardsRows says that no row from before this change remains.
 	DiscardsRows bool `json:"discards_rows,omitempty"`
 	// TableChange is set for an operation on a table.
@@ -52,7 +54,7 @@ func describeChanges(trust *proof.Trust, document *claim.ChangesDocument) (*Repo
 	otherCount := len(verified.Changes) - len(selectChangesOfName(verified.Changes, document.Name))
 	report.AddSentence("At height %d (%s), table %s had received %s%s from height %d on.", report.Height, report.Time, document.Quote(),
 		report.formatChangeCount(len(verified.Changes)-otherCount), describeKey(document.Key), report.FromHeight)
-	report.Summary = slices.Concat(report.Summary, gaps, listNotes(verified, document))
+	report.Summary = slices.Concat(report.Summary, gaps, listNotes(verified, document), report.listImportWarnings())
 	if otherCount > 0 {
 		report.AddSentence("The list also has %s made to a table before it took that name.", formatCount(otherCount, "change"))
 	}
@@ -165,7 +167,7 @@ func (report *Report) setChanges(changes []claim.Change, parties proof.PartyName
 		}
 		report.addChange(Change{
 			Origin: newOrigin(change.Moment, change.Origin), Operation: change.Operation, Table: change.Table, Values: values, OldValues: oldValues,
-			DiscardsRows: change.DiscardsRows, TableChange: change.DescribeTableChange(parties), schema: change.Schema, timestamp: change.Timestamp,
+			IsImported: change.IsImported(), DiscardsRows: change.DiscardsRows, TableChange: change.DescribeTableChange(parties), schema: change.Schema, timestamp: change.Timestamp,
 		})
 	}
 	return nil

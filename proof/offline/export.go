@@ -139,7 +139,8 @@ func (export *Export) RenderRows(ctx context.Context, scan func(func([]table.Val
 	}
 	report := describeSubject(export.trust, claim.TypeExport, export.VerifiedSubject,
 		fmt.Sprintf("had %s, as listed in %s", formatExactCount(rowCount, "row"), export.CSVFileName))
-	report.RowCount = &rowCount
+	report.RowCount, report.ImportedRowCount = &rowCount, export.ImportedRowCount
+	report.Summary = append(report.Summary, report.listImportWarnings()...)
 	return report, nil
 }
 

@@ -51,6 +51,9 @@ type Report struct {
 	IsCompletePart bool       `json:"-"`
 	// RowCount is set for proofs of rows and for exports.
 	RowCount *uint64 `json:"row_count,omitempty"`
+	// ImportedRowCount counts those of them that stem from an import. ImportedRows has their indexes in Rows.
+	ImportedRowCount uint64 `json:"imported_row_count,omitempty"`
+	ImportedRows     []int  `json:"imported_rows,omitempty"`
 
 	Tables       []Table       `json:"tables,omitzero"`
 	Transactions []Transaction `json:"transactions,omitzero"`

@@ -62,6 +62,9 @@ func (report *Report) writeChanges(output io.Writer) error {
 	}
 	err := writeTextTable(output, slices.Concat(header, report.Columns, []string{"POSITION", "TRANSACTION"}), changes, func(change Change) []string {
 		cells := []string{string(change.Operation)}
+		if change.IsImported {
+			cells[0] += " (imported)"
+		}
 		if hasOtherTable {
 			cells = append(cells, change.Table)
 		}

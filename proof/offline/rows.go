@@ -59,6 +59,12 @@ func describeVerifiedRows(trust *proof.Trust, documentType proof.DocumentType, v
 	predicate := "had " + formatExactCount(len(verified.Rows), "row") + describeRange(rowSelection{verified.Schema, verified.Range, verified.Rows})
 	report := describeSubject(trust, documentType, verified.VerifiedSubject, predicate)
 	report.Question.Range, report.RowCount, report.Rows = verified.Range, new(uint64(len(verified.Rows))), formatRows(verified)
+	for index, row := range verified.Rows {
+		if table.IsImportedRow(row.Row) {
+			report.ImportedRowCount, report.ImportedRows = report.ImportedRowCount+1, append(report.ImportedRows, index)
+		}
+	}
+	report.Summary = append(report.Summary, report.listImportWarnings()...)
 	return report
 }
 

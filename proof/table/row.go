@@ -170,7 +170,7 @@ func (schema *Schema) AppendMergedRow(buffer, row, delta []byte) ([]byte, error)
 		if deltaTag <= rowTag {
 			buffer = append(buffer, delta[deltaOffset:deltaField.end]...)
 			deltaOffset, deltaField = deltaField.end, parseFieldOrEnd(delta, deltaField.end)
-		} else if schema.GetOrdinal(ColumnID(rowTag)) >= 0 {
+		} else if schema.GetOrdinal(ColumnID(rowTag)) >= 0 || rowTag == importLabel {
 			buffer = append(buffer, row[rowOffset:rowField.end]...)
 		}
 		if rowTag <= deltaTag {

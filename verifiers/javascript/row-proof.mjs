@@ -4,7 +4,7 @@ import { check, checkEqual, checkExactlyOne, UnsupportedError } from './errors.m
 import { verifyHeader, verifyResult, verifyStatement } from './ledger.mjs';
 import { computeHash, computeInclusionRoot, computeRangeRoot, Domain, hashLeaf } from './merkle.mjs';
 import { RowsDocument, TableSummary } from './structures.mjs';
-import { decodeFields, decodeSchema, formatRow } from './table.mjs';
+import { decodeFields, decodeSchema, formatRow, isImportedRow } from './table.mjs';
 import { formatLedgerTime } from './values.mjs';
 
 const CATALOG_TABLE_ID = 1n;
@@ -127,6 +127,7 @@ export function verifyRowProof(trust, document) {
     columns: schema.columns.map(({ name }) => name),
     rows: version.row ? [formatRow(schema.columns, version.row)] : [],
     row_count: version.row ? 1 : 0,
+    ...(version.row && isImportedRow(version.row) && { imported_row_count: 1, imported_rows: [0] }),
   };
 }
 

@@ -54,7 +54,7 @@ export function decodeSchema(encoded) {
   check(Buffer.isBuffer(encoded), 'the catalog row has no schema');
   const reader = new Reader(encoded);
   const formatVersion = reader.readByte();
-  check([1, 2, 3].includes(formatVersion), `schema format version=${formatVersion}, expected 1 to 3`);
+  check([1, 2, 3, 4].includes(formatVersion), `schema format version=${formatVersion}, expected 1 to 4`);
   return {
     tableId: reader.readUvarint(),
     database: reader.readString(),
@@ -68,6 +68,9 @@ export function decodeSchema(encoded) {
     columns: reader.readList(readColumn),
   };
 }
+
+/** Returns whether `row` starts with the label of an import, the field with column ID 0. */
+export const isImportedRow = (row) => row[0] === 0;
 
 /** Returns the text form of each of `columns` in `row` by column name, with null for NULL. */
 export function formatRow(columns, row) {

@@ -108,8 +108,10 @@ type Write struct {
 	Kind WriteKind
 	// Allowed, unless zero, asserts that a deferred write has one of these effects.
 	Allowed Effect
-	Hint    Hint
-	Key     []byte
+	// IsImport makes an Insert use the table.ImportGrant instead of the rest of the policy. It needs format version 4.
+	IsImport bool
+	Hint     Hint
+	Key      []byte
 	// Row is an encoded row, or a column delta for Update.
 	Row []byte
 	// Condition is an encoded expression. An empty one is true.

@@ -61,8 +61,13 @@ func (access *TableAccess) appendEncoding(buffer []byte) []byte {
 	return buffer
 }
 
+// importTag is the first byte of an Insert with IsImport.
+const importTag = byte(Replace) + 1
+
 func (write *Write) appendEncoding(buffer []byte) []byte {
-	if write.Source == nil {
+	if write.IsImport {
+		buffer = append(buffer, importTag)
+	} else if write.Source == nil {
 		buffer = append(buffer, byte(write.Kind))
 	} else {
 		buffer = write.Source.appendEncoding(append(buffer, byte(write.Kind)|sourceFlag))
@@ -198,6 +203,9 @@ func (decoder *Decoder) readTableAccess(reader *canon.Reader, access *TableAcces
 func (decoder *Decoder) readWrite(reader *canon.Reader, write *Write) {
 	tag := reader.ReadUint8()
 	kind, hasSource := WriteKind(tag&^sourceFlag), tag&sourceFlag != 0
+	if tag == importTag {
+		kind, write.IsImport = Insert, true
+	}
 	if kind < Insert || kind > Replace || hasSource && !kind.IsDeferred() {
 		reader.Failf("unknown write kind %d", tag)
 		return

@@ -24,7 +24,9 @@ func (body *Body) getEncodingVersion() uint32 {
 }
 
 func (write *Write) getEncodingVersion() uint32 {
-	if write.Kind > Upsert || write.Source != nil {
+	if write.IsImport {
+		return 4
+	} else if write.Kind > Upsert || write.Source != nil {
 		return 2
 	}
 	return 1

@@ -71,7 +71,14 @@ func (formatter commandFormatter) formatCommand(command txbody.Command) (verb, o
 			if command.NextAutoIncrement != 0 {
 				clauses = append(clauses, fmt.Sprint("AUTO_INCREMENT = ", command.NextAutoIncrement))
 			}
-			return "ALTER TABLE ", formatter.formatTableName(current.ID) + " " + strings.Join(clauses, ", ")
+			alteration := formatter.formatTableName(current.ID) + " " + strings.Join(clauses, ", ")
+			switch {
+			case current.Policy.Import == command.Schema.Policy.Import:
+				return "ALTER TABLE ", alteration
+			case len(clauses) == 0:
+				return "", formatter.formatImportChange(command.Schema)
+			}
+			return "ALTER TABLE ", alteration + "; " + formatter.formatImportChange(command.Schema)
 		}
 	}
 	return "", unknownCommandText
@@ -161,7 +168,7 @@ func (formatter commandFormatter) listAlterClauses(current, target *table.Schema
 	owned := *target
 	owned.Owner = current.Owner // Replay ignores the owner in a command.
 	rules := formatDeclaredPolicy(&owned, formatter.objects, formatter.membership)
-	if !reflect.DeepEqual(current.Policy, target.Policy) {
+	if owned.Policy.Import = current.Policy.Import; !reflect.DeepEqual(current.Policy, owned.Policy) {
 		clauses = append(clauses, "SET POLICY ("+rules+")")
 	}
 	return clauses

@@ -87,6 +87,8 @@ func (planner *planner) planStatement() error {
 		return planner.changeDatabase(tree)
 	case *ast.DDL:
 		switch {
+		case planner.statement.ImportGrant != nil:
+			return planner.changeImportGrants(planner.statement.ImportGrant)
 		case tree.ViewSpec != nil:
 			return planner.createView(tree)
 		case tree.Action == ast.CreateStr && !tree.Table.IsEmpty():

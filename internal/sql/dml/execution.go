@@ -180,6 +180,9 @@ var fallbackErrors = []error{
 
 // tryDeferral undoes the writes of run and returns false if the statement must run without deferral.
 func (execution *Execution) tryDeferral(run func() error) (isFinished bool, _ error) {
+	if execution.Writer.Imports {
+		return false, nil // Only a plain insert can be an import.
+	}
 	savepoint := execution.Transaction.Savepoint()
 	err := run()
 	if err == nil {

@@ -26,6 +26,8 @@ type Writer struct {
 	PartyName   string
 	// PostponesForeignKeys disables referential actions, and leaves violations of foreign keys to replay, which checks the end of the transaction.
 	PostponesForeignKeys bool
+	// Imports makes each insert use the table's import grant.
+	Imports bool
 
 	cascadeDepth int
 }
@@ -45,6 +47,10 @@ func (err rowError) Unwrap() error { return err.cause }
 func (writer Writer) checkPermission(schema *table.Schema, kind txbody.WriteKind) error {
 	verb, permission := "INSERT", schema.Policy.Insert
 	switch kind {
+	case txbody.Insert:
+		if writer.Imports {
+			return writer.checkImportGrant(schema)
+		}
 	case txbody.Update:
 		verb, permission = "UPDATE", schema.Policy.Update
 	case txbody.Delete:
@@ -54,6 +60,15 @@ func (writer Writer) checkPermission(schema *table.Schema, kind txbody.WriteKind
 		return nil
 	}
 	return sqlerror.NewError(sqlerror.CodeTableAccessDenied, "%s command denied to party '%s' by the policy of table '%s'", verb, writer.PartyName, schema.Name)
+}
+
+// checkImportGrant leaves the grant's end time to replay.
+func (writer Writer) checkImportGrant(schema *table.Schema) error {
+	if schema.Policy.Import.Party == writer.PartyID {
+		return nil
+	}
+	return sqlerror.NewError(sqlerror.CodeTableAccessDenied, "INSERT command denied to party '%s': ledger_historical_import is 1, and table '%s' has no GRANT IMPORT to this party",
+		writer.PartyName, schema.Name)
 }
 
 // checkOwner checks the owner column of a row, if the table's policy has one.
@@ -70,6 +85,9 @@ func (writer Writer) checkOwner(schema *table.Schema, values []table.Value) erro
 
 // checkInsertedValues applies the policy's owner column and INSERT CHECK to a new row.
 func (writer Writer) checkInsertedValues(schema *table.Schema, values []table.Value) error {
+	if writer.Imports {
+		return writer.checkCondition(schema, policy.ImportCheck, nil, values, table.AllColumns)
+	}
 	return cmp.Or(writer.checkOwner(schema, values), writer.checkCondition(schema, policy.InsertCheck, nil, values, table.AllColumns))
 }
 
@@ -78,7 +96,11 @@ func (writer Writer) insertRow(schema *table.Schema, values []table.Value) error
 	if err := writer.checkPermission(schema, txbody.Insert); err != nil {
 		return err
 	}
-	if err := writer.Transaction.Insert(schema, values); err != nil {
+	insert := (*txn.Transaction).Insert
+	if writer.Imports {
+		insert = (*txn.Transaction).Import
+	}
+	if err := insert(writer.Transaction, schema, values); err != nil {
 		return rowError{cause: err, values: slices.Clone(values)}
 	}
 	// A duplicate key takes precedence, because an upsert or INSERT IGNORE then inserts no row. A denial thus depends on the keys' absence.

@@ -251,7 +251,7 @@ func (session *Session) CountsFoundRows() bool { return session.conn.CountsFound
 func (session *Session) Writer() dml.Writer {
 	return dml.Writer{
 		Transaction: session.transaction, PartyID: session.engine.node.Party(), PartyName: session.partyName,
-		PostponesForeignKeys: session.postponesForeignKeys,
+		PostponesForeignKeys: session.postponesForeignKeys, Imports: session.importsHistory,
 	}
 }
 

@@ -25,6 +25,7 @@ type settings struct {
 	keepsZeroAutoIncrement            bool
 	reservesAutoIncrement             bool
 	postponesForeignKeys              bool
+	importsHistory                    bool
 	publishesConditions               bool
 	planSettings
 	parserOptions                           parse.Options
@@ -161,6 +162,8 @@ func (session *Session) applyVariable(name string, value table.Value) (_ table.V
 		session.returnsReceipts = text == "receipt"
 	case variable.Label:
 		session.labelField = wire.LabelField(slices.Index(variable.LabelForms, text))
+	case variable.HistoricalImport:
+		session.importsHistory = isOn
 	case variable.PublishConditions:
 		session.publishesConditions = isOn
 	case variable.ReserveAutoIncrement:

@@ -141,6 +141,8 @@ func (reader *versionReader) emitChange(change *history.Change) error {
 	}
 	if !change.IsRowChange() {
 		details = strings.Join(change.ListDetails(reader.Ledger().Membership().ListPartyNames()), "; ")
+	} else if change.IsImported() {
+		details = "imported"
 	}
 	shown := change.Row
 	if change.Operation == history.OperationDelete {

@@ -54,6 +54,8 @@ type Statement struct {
 	Batch *Batch
 	// Policy is the POLICY clause of CREATE TABLE or ALTER TABLE.
 	Policy *Policy
+	// ImportGrant is set for GRANT IMPORT and REVOKE IMPORT, whose Tree is an empty *ast.DDL.
+	ImportGrant *ImportGrant
 	// Conversion is the clause of Tree for ALTER TABLE ... CONVERT TO CHARACTER SET, or nil. The
 	// grammar does not distinguish it from a change of the table's default.
 	Conversion *ast.AlterCollationSpec
@@ -105,6 +107,10 @@ func ParseFirst(ctx context.Context, text string, options Options) (statement *S
 	}
 	statement.separateTableOptions(options)
 	cursor := newCursor(statement.Text, options)
+	if statement.ImportGrant = parseImportGrant(cursor); statement.ImportGrant != nil {
+		statement.Tree = &ast.DDL{}
+		return statement, remainder, cursor.finish()
+	}
 	statement.Command = parseCommand(cursor)
 	if statement.Command != nil {
 		return statement, remainder, cursor.finish()

@@ -33,6 +33,7 @@ const (
 	MaxRecursionDepth      = "cte_max_recursion_depth"
 	NetReadTimeout         = "net_read_timeout"
 	NetWriteTimeout        = "net_write_timeout"
+	HistoricalImport       = "ledger_historical_import"
 	PublishConditions      = "ledger_publish_conditions"
 	ReserveAutoIncrement   = "ledger_reserve_auto_increment"
 	SelectLimit            = "sql_select_limit"
@@ -53,7 +54,7 @@ const defaultCharacterSet, defaultCollation = "utf8mb4", "utf8mb4_0900_ai_ci"
 var definitions = map[access][]Definition{
 	accessWritable: {
 		newText(CommitResult, "ok", "ok", "receipt"), newText(Label, "database", LabelForms...), newText(IdempotencyKey, ""),
-		newFlag(PublishConditions, false), newFlag(ReserveAutoIncrement, true), newFlag(KeepRowCount, false), newText(DefaultDatabasePolicy, ""),
+		newFlag(HistoricalImport, false), newFlag(PublishConditions, false), newFlag(ReserveAutoIncrement, true), newFlag(KeepRowCount, false), newText(DefaultDatabasePolicy, ""),
 		newFlag(Autocommit, true), newFlag(TransactionReadOnly, false), newFlag(ForeignKeyChecks, true), newFlag(UniqueChecks, true),
 		newText(TransactionIsolation, "SERIALIZABLE", "READ-UNCOMMITTED", "READ-COMMITTED", "REPEATABLE-READ", "SERIALIZABLE"),
 		newText(CharacterSetClient, defaultCharacterSet), newText(CharacterSetConnection, defaultCharacterSet),

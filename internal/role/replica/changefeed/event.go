@@ -45,6 +45,8 @@ type Event struct {
 	// Old and New are objects that map column names to their text form, or to null.
 	Old json.RawMessage `json:"old,omitempty"`
 	New json.RawMessage `json:"new,omitempty"`
+	// Imported is history.Change.IsImported.
+	Imported bool `json:"imported,omitempty"`
 	// TableChange is set for an operation on a table.
 	*history.TableChange
 	// Stale, on a progress event, says that the node is cut off or behind.
@@ -90,6 +92,7 @@ func (event *Event) appendLine(line []byte) []byte {
 	}
 	appendRaw(len(event.Old) > 0, `,"old":`, event.Old)
 	appendRaw(len(event.New) > 0, `,"new":`, event.New)
+	appendRaw(event.Imported, `,"imported":true`, nil)
 	appendRaw(event.Stale, `,"stale":true`, nil)
 	appendRaw(event.More, `,"more":true`, nil)
 	return append(line, '}', '\n')

@@ -166,7 +166,7 @@ func (feed *Feed) buildEvent(change *history.Change, eventCursor cursor) error {
 	if change.HasAuthor() {
 		event.Position = change.Position
 	}
-	event.TableChange = nil
+	event.TableChange, event.Imported = nil, change.IsImported()
 	if !change.IsRowChange() {
 		event.TableChange = change.DescribeTableChange(feed.ledger.Membership().ListPartyNames())
 	}

@@ -20,10 +20,12 @@ type changeDescription struct {
 	KeyText   string            `json:"key_text,omitempty"`
 	Cells     []cellChange      `json:"cells,omitempty"`
 	Details   []string          `json:"details,omitempty"`
+	// IsImported is history.Change.IsImported.
+	IsImported bool `json:"is_imported,omitempty"`
 }
 
 func (console *Console) describeChange(change *history.Change) (changeDescription, error) {
-	described := changeDescription{Table: change.Table, Operation: change.Operation}
+	described := changeDescription{Table: change.Table, Operation: change.Operation, IsImported: change.IsImported()}
 	if !change.IsRowChange() {
 		described.Details = change.ListDetails(console.source.Ledger.Membership().ListPartyNames())
 		return described, nil

@@ -15,6 +15,7 @@ const maxMatchCount = 10_000
 type scannedRow struct {
 	indexKey, primaryKey []byte
 	values               []table.Value
+	isImported           bool
 }
 
 // pageCollector counts the matches of a scan, and retains those of one page and the first of the next.

@@ -34,6 +34,8 @@ type row struct {
 	KeyValues []string `json:"key_values"`
 	// Cells has the text of each visible column, or nil for NULL.
 	Cells []*string `json:"cells"`
+	// IsImported is table.IsImportedRow.
+	IsImported bool `json:"is_imported,omitempty"`
 }
 
 func (console *Console) listRows(ctx context.Context, request apiRequest) (*rowPage, error) {
@@ -108,7 +110,7 @@ func (selected selection) collectMatches(ctx context.Context, collector *pageCol
 			return err
 		}
 		if searched.matchesRow(values) {
-			collector.addMatch(scannedRow{bytes.Clone(iterator.Key()), bytes.Clone(iterator.Row().Key), slices.Clone(values)})
+			collector.addMatch(scannedRow{bytes.Clone(iterator.Key()), bytes.Clone(iterator.Row().Key), slices.Clone(values), table.IsImportedRow(iterator.Row().Data)})
 		}
 	}
 	return iterator.Err()
@@ -121,7 +123,7 @@ func buildRowPage(schema *table.Schema, collector *pageCollector) *rowPage {
 		for index, cell := range cells {
 			cells[index] = excerptCell(cell, 0)
 		}
-		page.Rows = append(page.Rows, row{match.primaryKey, history.FormatKeyValues(schema, match.values), cells})
+		page.Rows = append(page.Rows, row{match.primaryKey, history.FormatKeyValues(schema, match.values), cells, match.isImported})
 	}
 	return page
 }

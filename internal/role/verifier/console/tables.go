@@ -9,6 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -27,6 +28,8 @@ type tableDescription struct {
 	RowCount uint64             `json:"row_count"`
 	Columns  []string           `json:"columns"`
 	Indexes  []indexDescription `json:"indexes"`
+	// Policy is the one in force at the list's height.
+	Policy string `json:"policy"`
 }
 
 type indexDescription struct {
@@ -109,8 +112,10 @@ func (console *Console) listTables(_ context.Context, request apiRequest) (*tabl
 	}
 	header, err := console.source.Ledger.ReadHeader(snapshot.Height())
 	list := &tableList{snapshot.Height(), header.Timestamp, console.source.GetStatus().Stale, []tableDescription{}, removals}
+	parties := console.source.Ledger.Membership().ListPartyNames()
 	for _, schema := range listAllowedSchemas(snapshot, request) {
 		description := tableDescription{Name: schema.QualifiedName(), RowCount: snapshot.RowCount(schema.ID), Columns: listColumns(schema)}
+		description.Policy = history.DescribePolicy(schema, parties)
 		for _, index := range schema.ListIndexes() {
 			description.Indexes = append(description.Indexes, describeIndex(schema, index))
 		}

@@ -7,7 +7,10 @@ const operationBadges = {
   replace_table: ["warning", "Table emptied or rewritten"], drop_table: ["error", "Table dropped"],
 };
 
-export const createOperationBadge = (change) => createBadge(...operationBadges[change.operation]);
+/** Marks a row, or a change of one, that stems from an import, to which the table's rules did not apply. */
+export const createImportBadge = (rowOrChange) => rowOrChange.is_imported && createBadge("warning", "Imported");
+
+export const createOperationBadge = (change) => [createBadge(...operationBadges[change.operation]), createImportBadge(change)];
 
 export function createChangeContent({ operation, cells, details }) {
   if (details) {

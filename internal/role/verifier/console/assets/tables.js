@@ -1,5 +1,5 @@
 import { fetchJSON } from "./api.js";
-import { createChangeContent, createOperationBadge } from "./changes.js";
+import { createChangeContent, createImportBadge, createOperationBadge } from "./changes.js";
 import {
   createCard, createElement, createField, createForm, createGroup, createHint, createLink, createNotice, createStaleNotice,
   createSubmitButton, createTable, createTitle, createValue, openPage,
@@ -63,7 +63,8 @@ async function renderRows(list, selector, parameters) {
         createHint(`At height ${formatNumber(list.height)} (${formatTimestamp(list.time)}) the table had ${formatCount(findTable(list, table).row_count, "row")}.`,
           search.length > 0 && ` Found ${formatCount(offset + page.match_count, "matching row")}${page.is_partial ? " so far" : ""}.`)),
       !parameters.has("column") && !parameters.has("text") && createLink("Prove this selection", "disputes", selection, "button")),
-    createTable(["", ...page.columns.map(createHeading)], page.rows.map((row) => [createRowLinks(row), ...row.cells.map(createValue)])),
+    createElement("details", {}, createElement("summary", {}, "Rules in force at this height"), createElement("p", {}, createElement("code", {}, findTable(list, table).policy))),
+    createTable(["", ...page.columns.map(createHeading)], page.rows.map((row) => [[createImportBadge(row), createRowLinks(row)], ...row.cells.map(createValue)])),
     isInterrupted && createNotice("warning", "Only a part of this large table has been searched."),
     createGroup("title",
       createHint(page.rows.length > 0 ? `Rows ${formatNumber(offset + 1)} to ${formatNumber(offset + page.rows.length)}` : !isInterrupted && offset === 0 && "No rows match."),
