@@ -41,6 +41,11 @@ func (s *Session) collectAlarms() {
 			s.acknowledgeAlarm(member, raised.ID)
 		}
 	}
+	for index := range s.history.Misbehaviors {
+		if misbehavior := &s.history.Misbehaviors[index]; misbehavior.End == 0 {
+			misbehavior.End = s.GetElapsed()
+		}
+	}
 	for index := range s.history.Damages {
 		if damage := &s.history.Damages[index]; damage.End == 0 {
 			damage.End = s.GetElapsed()

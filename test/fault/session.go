@@ -81,7 +81,7 @@ type pendingLookup struct {
 func NewSession(t *testing.T, backend Backend, workload Workload, totals *Statistics) *Session {
 	s := &Session{
 		Network: Network{backend, t}, Statistics: totals, t: t, workload: workload, startTime: time.Now(), feedCursor: "start",
-		history:          history.History{SignatureSamples: map[string][]history.Countersignature{}},
+		history:          history.History{SignatureSamples: map[string][]history.Countersignature{}, AdmissionHeights: map[string]uint64{}},
 		lastCommitStarts: map[string]time.Duration{}, pendingLookups: map[*history.Transaction]pendingLookup{},
 	}
 	var err error

@@ -73,6 +73,13 @@ func (m *machine) getDisk() *memdisk.Disk {
 	return m.disk
 }
 
+// getOperatorConfig returns the configuration for a command that acts for the node. No fault affects its connections.
+func (m *machine) getOperatorConfig() nodeconfig.Config {
+	config := m.config
+	config.Machine = nodeconfig.Machine{Sockets: m.Sockets, FS: m.getDisk().NewSynchronousView()}
+	return config
+}
+
 func (m *machine) startProcess() error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

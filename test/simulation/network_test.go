@@ -35,10 +35,13 @@ const (
 	cacheMiB       = 16
 )
 
+// links has another name than the field fault.Session.Network, beside which a simulation embeds it.
+type links = memnet.Network
+
 // network implements fault.Backend with machines in memory. Their configurations and keys are real files, which the
 // governance commands create.
 type network struct {
-	*memnet.Network
+	*links
 	t         *testing.T
 	plan      plan
 	directory string
@@ -67,7 +70,7 @@ func newNetwork(t *testing.T, planned plan, directory string) *network {
 		t: t, plan: planned, directory: directory, random: planned.newRandom(streamDisks), lastPort: 1000,
 		manifest: &cluster.Manifest{GenesisFile: filepath.Join(directory, governance.GenesisFileName)}, machines: map[string]*machine{},
 	}
-	n.Network = memnet.New(planned.newRandom(streamSockets), n.getLatency)
+	n.links = memnet.New(planned.newRandom(streamSockets), n.getLatency)
 	var founders []organization
 	for number := range planned.logNodeCount {
 		founders = append(founders, n.createLogNode(fmt.Sprint("log", number+1)))

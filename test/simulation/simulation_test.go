@@ -44,8 +44,14 @@ const statisticsFileName = "statistics.json"
 func TestGuaranteesHoldInSimulation(t *testing.T) {
 	if *seedDirectory != "" {
 		runSeed(t, func(s *simulation) {
-			random := s.plan.newRandom(streamFaults)
-			s.InjectFaults(random, nil, s.selectKinds(regexp.MustCompile(*kindPattern)), *faultCount)
+			kinds := s.selectKinds(regexp.MustCompile(*kindPattern))
+			// Consecutive seeds start with different kinds, so that the default number of them covers all.
+			const firstKindCount = 3
+			var firstKinds []fault.Kind
+			for index := range uint64(firstKindCount) {
+				firstKinds = append(firstKinds, kinds[(s.plan.seed*firstKindCount+index)%uint64(len(kinds))])
+			}
+			s.InjectFaults(s.plan.newRandom(streamFaults), firstKinds, kinds, *faultCount)
 		})
 		return
 	}
@@ -97,6 +103,7 @@ func runSeedProcess(t *testing.T, testName string, seed uint64, totals *fault.St
 type simulation struct {
 	*fault.Session
 	*network
+	lastMarkerID int64
 }
 
 // runSeed starts the network of -seed, calls injectFaults and checks the history. synctest fails the test if a
@@ -110,7 +117,9 @@ func runSeed(t *testing.T, injectFaults func(*simulation)) {
 	synctest.Test(t, func(t *testing.T) {
 		go clock.countTicks(t.Context())
 		n := newNetwork(t, planned, *seedDirectory)
-		s := &simulation{fault.NewSession(t, n, planned.workload, statistics), n}
+		s := &simulation{Session: fault.NewSession(t, n, planned.workload, statistics), network: n}
+		_, err := s.Network.Dial("party1-replica1").Exec("CREATE TABLE markers (id BIGINT PRIMARY KEY, repetitions BIGINT NOT NULL)")
+		require.NoError(t, err)
 		injectFaults(s)
 		s.CheckHistory(*seedDirectory)
 		statistics.AddCount("virtual seconds", int(s.GetElapsed().Seconds()))
@@ -121,7 +130,8 @@ func runSeed(t *testing.T, injectFaults func(*simulation)) {
 }
 
 func (s *simulation) selectKinds(pattern *regexp.Regexp) []fault.Kind {
-	kinds := slices.DeleteFunc(slices.Concat(fault.CommonKinds), func(kind fault.Kind) bool { return !pattern.MatchString(kind.Name) })
+	kinds := slices.Concat(fault.CommonKinds, s.listLinkFaults(), s.listDiskFaults(), s.listMembershipFaults(), s.listForkFaults())
+	kinds = slices.DeleteFunc(kinds, func(kind fault.Kind) bool { return !pattern.MatchString(kind.Name) })
 	require.NotEmpty(s.t, kinds, "-kinds=%s matches no kind of fault", pattern)
 	return kinds
 }

@@ -5,16 +5,19 @@ import (
 	"sync"
 )
 
-// Mutex is a lock whose holder may wait for the network or for time. Unlike with a sync.Mutex, the end of its
-// context releases a waiter, and a waiter does not stop a virtual clock. The zero value is unlocked.
+// Mutex is a lock whose holder may wait for the network or for time. Unlike with a sync.Mutex, a waiter can be
+// canceled, and does not stop a virtual clock. The zero value is unlocked.
 type Mutex struct {
 	create sync.Once
 	// held has an element while the mutex is locked.
 	held chan struct{}
 }
 
-// Lock returns an error, without the lock, if ctx ends while another goroutine holds it. Waiters are served in order.
-func (mutex *Mutex) Lock(ctx context.Context) error {
+// Lock waits for the lock. Waiters are served in order.
+func (mutex *Mutex) Lock() { _ = mutex.LockContext(context.Background()) }
+
+// LockContext is Lock, but returns an error without the lock if ctx ends while another goroutine holds it.
+func (mutex *Mutex) LockContext(ctx context.Context) error {
 	mutex.create.Do(func() { mutex.held = make(chan struct{}, 1) })
 	select {
 	case mutex.held <- struct{}{}:
@@ -29,5 +32,5 @@ func (mutex *Mutex) Lock(ctx context.Context) error {
 	}
 }
 
-// Unlock follows a Lock that succeeded.
+// Unlock releases the lock.
 func (mutex *Mutex) Unlock() { <-mutex.held }

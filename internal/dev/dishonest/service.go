@@ -101,10 +101,14 @@ func StartWithConfigs(ctx context.Context, configs []nodeconfig.Config) (*Servic
 	return service, nil
 }
 
-// Close stops the service and returns its first error.
+// Close stops the service, closes the branches that it has shown, and returns its first error.
 func (service *Service) Close() error {
 	service.cancel()
-	return service.group.Wait()
+	err := service.group.Wait()
+	for _, branch := range service.branches {
+		err = cmp.Or(err, branch.store.Close())
+	}
+	return err
 }
 
 func (service *Service) loadMainBranch(configs []nodeconfig.Config) error {

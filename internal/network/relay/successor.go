@@ -49,7 +49,7 @@ func (survey *successorSurvey) hasRecentContact() bool {
 func (subscriber *Subscriber) recordContact(ctx context.Context) error {
 	survey := &subscriber.survey
 	if !survey.hasRecentContact() {
-		if err := survey.mutex.Lock(ctx); err != nil {
+		if err := survey.mutex.LockContext(ctx); err != nil {
 			return err
 		}
 		defer survey.mutex.Unlock()

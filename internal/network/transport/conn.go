@@ -67,7 +67,7 @@ func (conn *Conn) Peer() proof.Node { return conn.peer }
 
 // Send writes one frame, whose payload is the concatenation of parts, and flushes.
 func (conn *Conn) Send(kind byte, parts ...[]byte) error {
-	if conn.writeMutex.Lock(conn.lifetime) != nil {
+	if conn.writeMutex.LockContext(conn.lifetime) != nil {
 		return conn.closeOnError("send to", net.ErrClosed)
 	}
 	defer conn.writeMutex.Unlock()
@@ -79,7 +79,7 @@ func (conn *Conn) Send(kind byte, parts ...[]byte) error {
 
 // Buffer is Send without the flush. It still blocks when the buffer and the socket are full.
 func (conn *Conn) Buffer(kind byte, parts ...[]byte) error {
-	if conn.writeMutex.Lock(conn.lifetime) != nil {
+	if conn.writeMutex.LockContext(conn.lifetime) != nil {
 		return conn.closeOnError("send to", net.ErrClosed)
 	}
 	defer conn.writeMutex.Unlock()
@@ -88,7 +88,7 @@ func (conn *Conn) Buffer(kind byte, parts ...[]byte) error {
 
 // Flush writes the buffered frames to the socket.
 func (conn *Conn) Flush() error {
-	if conn.writeMutex.Lock(conn.lifetime) != nil {
+	if conn.writeMutex.LockContext(conn.lifetime) != nil {
 		return conn.closeOnError("send to", net.ErrClosed)
 	}
 	defer conn.writeMutex.Unlock()

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/base/recent"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
@@ -108,7 +109,7 @@ type Store struct {
 	// format is constant once the store is open.
 	format storeFormat
 
-	pruneMutex    sync.Mutex // Serializes pruning and repairs. It is taken before syncMutex.
+	pruneMutex    notify.Mutex // Serializes pruning and repairs, which wait for peers. It is taken before syncMutex.
 	remoteRecords readthrough.RecordCache
 	substitutes   recent.Cache[SealedRecord]
 

@@ -19,18 +19,27 @@ func (c *checker) checkAlarms() {
 		case "clock_skew":
 			isJustified = c.matchesClockSkew(alarm)
 		}
-		if !isJustified {
+		if !isJustified && !c.matchesMisbehavior(alarm) {
 			c.reportViolation(NoFalseAlarm, "%s raised %s: %s", alarm.Node, alarm.Kind, alarm.Message)
 		}
 	}
 }
 
+func (alarm Alarm) isWithin(start, end time.Duration) bool {
+	return start <= alarm.RaisedAt && alarm.RaisedAt <= end || start <= alarm.SeenAt && alarm.SeenAt <= end
+}
+
+func (c *checker) matchesMisbehavior(alarm Alarm) bool {
+	return slices.ContainsFunc(c.Misbehaviors, func(misbehavior Misbehavior) bool {
+		return misbehavior.AlarmKind == alarm.Kind && alarm.isWithin(misbehavior.Start, misbehavior.End)
+	})
+}
+
 func (c *checker) matchesDamage(alarm Alarm) bool {
 	return slices.ContainsFunc(c.Damages, func(damage Damage) bool {
 		subjectNode, _, _ := strings.Cut(strings.TrimSuffix(alarm.Subject, ", reported by "+damage.Node), " table ")
-		containsTime := func(instant time.Duration) bool { return damage.Start <= instant && instant <= damage.End }
 		return subjectNode == damage.Node && (alarm.Node == damage.Node || slices.Contains(damage.RelayNodes, alarm.Node)) &&
-			(containsTime(alarm.RaisedAt) || containsTime(alarm.SeenAt))
+			alarm.isWithin(damage.Start, damage.End)
 	})
 }
 

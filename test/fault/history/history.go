@@ -20,7 +20,10 @@ type History struct {
 	VerifierCount    int
 	ClockSkews       []ClockSkew
 	Damages          []Damage
+	Misbehaviors     []Misbehavior
 	FeedChanges      []FeedChange
+	// AdmissionHeights holds the height of the change that admitted each party that is not a founder.
+	AdmissionHeights map[string]uint64
 
 	// The remaining fields are read after the last fault has ended.
 	FinalLists map[Key][]int64
@@ -195,5 +198,11 @@ type Damage struct {
 	Node string
 	// RelayNodes show copies of Node's alarms: a verifier's replica nodes.
 	RelayNodes []string
+	Start, End time.Duration
+}
+
+// Misbehavior justifies alarms of one kind, from a node's first dishonest act until the network has recovered and its alarms have been read.
+type Misbehavior struct {
+	AlarmKind  string
 	Start, End time.Duration
 }

@@ -77,7 +77,7 @@ func describeDifference[T comparable](unit string, left, right []T) string {
 func (c *checker) checkCountersignatures() {
 	lastHeights := map[uint64]uint64{} // by first height, over all parties
 	for _, replica := range c.Replicas {
-		nextHeight := uint64(1)
+		nextHeight := c.AdmissionHeights[replica.Party] + 1
 		signatures := map[uint64]Countersignature{}
 		for _, signed := range replica.Countersignatures {
 			if signed.FirstHeight != nextHeight {

@@ -1,7 +1,6 @@
 package appendfile
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"slices"
@@ -96,7 +95,7 @@ func (file *File) getTail() (*tail, error) {
 }
 
 func (file *File) loadTail() (*tail, error) {
-	_ = file.tailLoadMutex.Lock(context.Background()) // That context never ends.
+	file.tailLoadMutex.Lock()
 	defer file.tailLoadMutex.Unlock()
 	file.tailMutex.Lock()
 	defer file.tailMutex.Unlock()

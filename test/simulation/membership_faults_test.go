@@ -1,0 +1,145 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/tool/governance"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/test/fault"
+	"github.com/vinterhall/vinterdb/test/fault/history"
+)
+
+const maxPartyCount = 4
+
+// listMembershipFaults returns faults that begin and end with a healthy network. The clients run throughout.
+func (s *simulation) listMembershipFaults() []fault.Kind {
+	return []fault.Kind{
+		{Name: "key rotation", Inject: s.newChangeSeries(s.rotateKeys)},
+		{Name: "log node replacement", Inject: s.newChangeSeries(s.replaceLogNode)},
+		{Name: "recovery of a lost log", Inject: s.newChangeSeries(s.recoverLostLog)},
+		{Name: "admission", Inject: s.admitParty},
+	}
+}
+
+// newChangeSeries returns a fault that makes firstChange and up to two random changes, all of which some nodes miss.
+func (s *simulation) newChangeSeries(firstChange func(*fault.Round)) func(*fault.Round) any {
+	return func(r *fault.Round) any {
+		r.RecoverNow()
+		lateNames := s.stopLateNodes(r)
+		for index := range fault.DrawElement(r.Random, []int{1, 1, 2, 3}) {
+			s.synchronizeNodes(s.listRunningPartyNodes())
+			if change := fault.DrawElement(r.Random, []func(*fault.Round){s.rotateKeys, s.replaceLogNode, s.replaceLogNode}); index == 0 {
+				firstChange(r)
+			} else {
+				change(r)
+			}
+		}
+		r.RecoverNow()
+		return fmt.Sprint("missed by ", lateNames)
+	}
+}
+
+// stopLateNodes stops nothing, a party node or a party other than the first, until the round ends. They may lose their disks.
+func (s *simulation) stopLateNodes(r *fault.Round) (names []string) {
+	party := s.GetManifest().ListPartyNodes(fault.DrawElement(r.Random, r.Network.ListParties()[1:]))
+	names = r.TerminateNodes(syscall.SIGKILL, r.DrawNodes(party, fault.DrawElement(r.Random, []int{0, 1, len(party)})))
+	erasesDisks := r.Random.IntN(4) == 0
+	for _, name := range names {
+		if erasesDisks {
+			r.LogEvent("%s loses its disk", name)
+			r.Network.EraseDisk(name)
+		}
+	}
+	return names
+}
+
+// restartDuring kills and restarts up to two of candidates shortly after the start of command.
+func (s *simulation) restartDuring(r *fault.Round, candidates []cluster.Node, command func()) {
+	names, restarted := r.DrawNodes(candidates, r.Random.IntN(3)), make(chan struct{})
+	time.AfterFunc(time.Duration(r.Random.Int64N(int64(50*time.Millisecond+10*s.plan.siteRoundTrip))), func() {
+		defer close(restarted)
+		for _, name := range names {
+			r.LogEvent("restart of %s", name)
+			s.getMachine(name).kill()
+			assert.NoError(s.t, s.StartNode(name))
+		}
+	})
+	defer func() { <-restarted }()
+	command()
+}
+
+// rotateKeys rotates the keys of one party node or of all.
+func (s *simulation) rotateKeys(r *fault.Round) {
+	running := s.listRunningPartyNodes()
+	for _, name := range r.DrawNodes(running, fault.DrawElement(r.Random, []int{1, 1, len(running)})) {
+		s.restartDuring(r, append(s.listRunning(proof.RoleLog), r.Network.GetNode(name)), func() { s.rotateKey(name) })
+		s.synchronizeNodes(running)
+	}
+}
+
+func (s *simulation) drawRunningVerifier(r *fault.Round) *machine {
+	return s.getMachine(r.DrawNodes(s.listRunning(proof.RoleVerifier), 1)[0])
+}
+
+// replaceLogNode gives the successor its predecessor's name. The predecessor ends before the change, or once the successor is ready.
+func (s *simulation) replaceLogNode(r *fault.Round) {
+	s.waitForStatuses(r.Network.ListNodes(proof.RoleLog), func(status httpapi.Status) bool { return status.Ready })
+	predecessor, through := s.getMachine(r.DrawNodes(r.Network.ListNodes(proof.RoleLog), 1)[0]), s.drawRunningVerifier(r)
+	created := s.createLogNode(predecessor.Name)
+	proposal := s.createProposal(through, governance.BuildLogNodeReplacement, predecessor.Name, created.getDescriptorPath())
+	predecessor.getProcess().isExitExpected.Store(true)
+	if r.Random.IntN(2) == 0 {
+		predecessor.kill()
+	}
+	r.LogEvent("replacing %s, with running=%t", predecessor.Name, s.IsRunning(predecessor.Name))
+	others := slices.DeleteFunc(r.Network.ListNodes(proof.RoleLog), func(member cluster.Node) bool { return member.Name == predecessor.Name })
+	s.restartDuring(r, others, func() { s.submitProposal(through, proposal) })
+	successor := s.newMachines(created)[0]
+	s.setMachines(successor)
+	s.startAddedNode(successor, proposal)
+	s.waitForStatuses(r.Network.ListNodes(proof.RoleLog), func(status httpapi.Status) bool { return status.Ready })
+	predecessor.kill()
+	s.Statistics.AddCount("log node replacements", 1)
+}
+
+// recoverLostLog loses no acknowledged transaction, because the command refuses a ledger that is not the longest.
+func (s *simulation) recoverLostLog(r *fault.Round) {
+	r.LogEvent("all log nodes are lost")
+	r.Network.KillNodes(cluster.ListNames(r.Network.ListNodes(proof.RoleLog))...)
+	time.Sleep(time.Second)
+	r.SleepUpTo(3 * time.Second)
+	running := s.listRunningPartyNodes()
+	recovery := s.prepareRecovery(s.listRunning(proof.RoleVerifier), governance.RecoveryOptions{Lifetime: governance.DefaultRecoveryLifetime})
+	s.restartDuring(r, running, func() { s.executeRecovery(recovery) })
+	s.waitForEpoch(running, recovery.epoch)
+}
+
+func (s *simulation) admitParty(r *fault.Round) any {
+	partyCount := len(r.Network.ListParties())
+	if partyCount == maxPartyCount {
+		return nil
+	}
+	r.RecoverNow()
+	party, lateNames := fmt.Sprint("party", partyCount+1), s.stopLateNodes(r)
+	s.synchronizeNodes(s.listRunningPartyNodes())
+	created, through := s.createParty(party), s.drawRunningVerifier(r)
+	proposal, admitted := s.createProposal(through, governance.BuildAdmission, created.getDescriptorPath()), s.newMachines(created)
+	s.restartDuring(r, s.listRunning(proof.RoleLog), func() {
+		height := s.submitProposal(through, proposal)
+		r.UpdateHistory(func(h *history.History) { h.AdmissionHeights[party] = uint64(height) })
+	})
+	for _, m := range admitted {
+		s.startAddedNode(m, proposal)
+	}
+	r.RecoverNow()
+	r.RunWithoutClients(func() { s.setMachines(admitted...) })
+	r.RecoverNow()
+	return fmt.Sprint(party, ", missed by ", lateNames)
+}
