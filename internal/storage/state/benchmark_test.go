@@ -1,8 +1,10 @@
 package state_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -133,5 +135,40 @@ func BenchmarkReadsAfterSyncPoints(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// BenchmarkQueueHead reads the first row of a queue whose first million rows were deleted, with a reader that kept up.
+func BenchmarkQueueHead(b *testing.B) {
+	const deletedCount, rowsPerBatch, batchesPerSyncPoint = 1_000_000, 1000, 110
+	store := statetest.OpenWithOptions(b, state.Options{Directory: b.TempDir(), SyncInterval: time.Hour})
+	schema, writes := createTable(b, store), make([]state.Write, rowsPerBatch)
+	readHead := func(b *testing.B, snapshot *state.Snapshot) {
+		rows := snapshot.Scan(testTableID, state.Range{Index: 1})
+		defer rows.Close()
+		require.True(b, rows.Next())
+	}
+	var snapshots []*state.Snapshot
+	for _, rowCount := range []int{3 * deletedCount, deletedCount} {
+		for batch := range rowCount / rowsPerBatch {
+			for index := range writes {
+				if writes[index] = statetest.NewWrite(schema, batch*rowsPerBatch+index, 0, nil); rowCount == deletedCount {
+					writes[index].Data = nil
+				}
+			}
+			commitWrites(b, store, schema, writes...)
+			if batch%batchesPerSyncPoint == batchesPerSyncPoint/2 {
+				require.NoError(b, store.Sync())
+				readHead(b, store.Snapshot())
+			}
+			snapshots = append(snapshots, store.Snapshot())
+		}
+	}
+	for _, age := range []int{0, 30, 500} {
+		b.Run(fmt.Sprintf("batches-ago=%d", age), func(b *testing.B) {
+			for b.Loop() {
+				readHead(b, snapshots[len(snapshots)-1-age])
+			}
+		})
 	}
 }

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/overlay"
@@ -12,159 +13,127 @@ import (
 
 const maxHeight proof.Height = math.MaxUint64
 
-// The sources of index entries. For equal keys, the first one wins.
-const (
-	sourceActive = iota
-	sourcePrevious
-	sourceLive
-	sourceDead
-	sourceCount
-)
-
-// entryIterator merges the sources of one index.
+// entryIterator visits the entries of one index that may have been live when its table had a given number of versions.
+// It omits those that were removed before, and remembers long stretches of them as empty spans.
 type entryIterator struct {
-	trees     [sourceLive]*overlay.Tree
-	overlays  [sourceLive]overlay.Iterator
-	stored    [sourceCount]*lsm.Iterator // nil for the overlays and for sources that are not needed.
-	heads     [sourceCount]overlay.Item
-	hasHead   [sourceCount]bool
-	isUsed    [sourceCount]bool // The head was returned or overridden, so the source must advance.
-	isReverse bool
-	// isLazy is as in Range.
-	isLazy bool
-	// coversIndex is false if a source was omitted because it has no entries in the range.
-	coversIndex bool
+	entrySources
+	bounds       Range
+	versionCount uint64
+	item         *overlay.Item // Valid until the next call of next.
 
-	item *overlay.Item // Valid until the next call of next.
-	err  error
+	// spanCache is nil for a scan that neither uses nor records spans. spans is its content from before the sources were
+	// opened, which therefore have every change up to each span's count.
+	spanCache *emptySpanCache
+	spans     emptySpans
+	// skipped is the span of which the sources have selected only the changes, or nil.
+	skipped *emptySpan
+	// firstRemovedKey starts the removed entries since the last item, and removedCost is the work that they have taken.
+	firstRemovedKey []byte
+	removedCost     int
 }
 
-// open starts a scan that includes at least every entry that was live at or after height.
-func (entries *entryIterator) open(store *Store, space lsm.Space, bounds Range, height proof.Height) {
-	entries.isReverse, entries.isLazy = bounds.IsReverse, bounds.isLazy
-	for {
-		layers := store.layers.Load()
-		if !bounds.isOccasional {
-			store.getScanHistory(space).recordScan(layers.active)
-		}
-		previous, needsLSM, needsDead := layers.chooseSources(store, space, bounds, height)
-		entries.trees = [sourceLive]*overlay.Tree{layers.active.getChanges(space).BuildTree(), previous}
-		entries.seekOverlays(bounds.Lower, bounds.Upper)
-		selection := sortedrun.Selection{Lower: bounds.Lower, Upper: bounds.Upper, IsReverse: bounds.IsReverse}
-		if needsLSM {
-			entries.stored[sourceLive], entries.err = store.lsm.Scan(space, selection)
-		}
-		entries.coversIndex = entries.stored[sourceLive] != nil
-		if entries.err == nil && needsDead {
-			entries.stored[sourceDead], entries.err = store.lsm.Scan(toDeadSpace(space), selection)
-			entries.coversIndex = entries.coversIndex && entries.stored[sourceDead] != nil
-		}
-		if entries.err != nil || store.layers.Load() == layers {
-			return
-		}
-		entries.close()
+// open starts a scan at height, at which the table has versionCount versions. With both 0, it includes all removed entries.
+func (entries *entryIterator) open(store *Store, space lsm.Space, bounds Range, height proof.Height, versionCount uint64) {
+	history := store.getScanHistory(space)
+	if !bounds.isOccasional {
+		history.recordScan(store.layers.Load().active)
 	}
-}
-
-func (entries *entryIterator) seekOverlays(lower, upper []byte) {
-	entries.isUsed = [sourceCount]bool{true, true, true, true}
-	for source, tree := range entries.trees {
-		entries.overlays[source] = tree.NewIterator(sortedrun.Selection{Lower: lower, Upper: upper, IsReverse: entries.isReverse})
+	entries.bounds, entries.versionCount = bounds, versionCount
+	if !bounds.ignoresSpans {
+		entries.spanCache, entries.spans = &history.emptySpans, history.emptySpans.loadSpans()
 	}
+	entries.entrySources.open(store, space, bounds, height, versionCount)
 }
 
 // setRange restarts the scan on the open sources, which requires coversIndex.
 func (entries *entryIterator) setRange(lower, upper []byte) {
-	entries.seekOverlays(lower, upper)
-	for _, stored := range entries.stored[sourceLive:] {
-		if stored != nil {
-			stored.Select(sortedrun.Selection{Lower: lower, Upper: upper, IsReverse: entries.isReverse})
-		}
-	}
+	entries.bounds.Lower, entries.bounds.Upper, entries.skipped, entries.removedCost = lower, upper, nil, 0
+	entries.selectWithinBounds(nil, nil, 0)
 }
 
-// chooseSources returns the previous index buffer's tree unless a scan can do without it, and whether the scan needs
-// the LSM's live and dead space. Once the LSM includes that index buffer, one of the two is often enough.
-func (layers *indexLayers) chooseSources(store *Store, space lsm.Space, bounds Range, height proof.Height) (previous *overlay.Tree, needsLive, needsDead bool) {
-	changes := layers.previous.getChanges(space)
-	needsDead = height < layers.previous.baseHeight
-	if changes == nil || store.SyncedHeight() != layers.active.baseHeight {
-		return changes.BuildTree(), true, needsDead
-	} else if !changes.HasTree() {
-		return nil, true, height < layers.active.baseHeight
+// selectWithinBounds takes bounds of which nil means that of the scan.
+func (entries *entryIterator) selectWithinBounds(lower, upper []byte, minVersion uint64) {
+	bounds := &entries.bounds
+	if bytes.Compare(lower, bounds.Lower) < 0 {
+		lower = bounds.Lower
 	}
-	previous, needsLive = changes.BuildTree(), !store.lsm.IsKnownEmpty(space, bounds.Lower, bounds.Upper)
-	if needsLive && store.lsm.WasKnownEmpty(space, bounds.Lower, bounds.Upper) {
-		// A range that is still empty goes to the LSM, which then learns its gap.
-		if items := previous.NewIterator(sortedrun.Selection{Lower: bounds.Lower, Upper: bounds.Upper}); items.Next() != nil {
-			return previous, false, needsDead
-		}
+	if upper == nil || bounds.Upper != nil && bytes.Compare(bounds.Upper, upper) < 0 {
+		upper = bounds.Upper
 	}
-	if height >= layers.active.baseHeight { // Only an older scan needs the dead entries.
-		previous = nil
-	}
-	return previous, needsLive, needsDead
+	entries.selectEntries(sortedrun.Selection{Lower: lower, Upper: upper, MinVersion: minVersion, IsReverse: bounds.IsReverse})
 }
 
 func (entries *entryIterator) next() bool {
-	entries.item = nil
-	for source := range sourceCount {
-		if entries.isUsed[source] && entries.err == nil {
-			entries.hasHead[source], entries.err = entries.advanceSource(source)
-			entries.isUsed[source] = false
-		}
-		if !entries.hasHead[source] {
-			continue
-		}
-		order := -1
-		if entries.item != nil {
-			order = bytes.Compare(entries.heads[source].Key, entries.item.Key)
-			if entries.isReverse {
-				order = -order
+	for {
+		entries.item = entries.readItem()
+		switch item := entries.item; {
+		case entries.err != nil:
+			return false
+		case item == nil && entries.leaveSpan():
+		case item == nil || !item.IsDead || item.Version >= entries.versionCount:
+			if entries.removedCost >= minSpanCost {
+				entries.recordSpan()
 			}
+			entries.removedCost = 0
+			return item != nil
+		case entries.spanCache != nil:
+			entries.passRemovedEntry(item.Key)
 		}
-		if order < 0 {
-			entries.item = &entries.heads[source]
-			clear(entries.isUsed[:source])
-		} else if order == 0 && entries.item == &entries.heads[sourceLive] && entries.item.IsDead {
-			entries.item = &entries.heads[source] // An entry that came and went between two sync points is only in spaceDead.
-		}
-		entries.isUsed[source] = order <= 0
 	}
-	return entries.item != nil && entries.err == nil
 }
 
-func (entries *entryIterator) advanceSource(source int) (hasHead bool, err error) {
-	head := &entries.heads[source]
-	if source < sourceLive {
-		item := entries.overlays[source].Next()
-		if item != nil {
-			*head = *item
-		}
-		return item != nil, nil
+func computeSuccessor(key []byte) []byte { return slices.Concat(key, []byte{0}) }
+
+// passRemovedEntry skips the rest of the span that contains key, if there is one.
+func (entries *entryIterator) passRemovedEntry(key []byte) {
+	if entries.removedCost == 0 {
+		entries.firstRemovedKey = append(entries.firstRemovedKey[:0], key...)
 	}
-	stored := entries.stored[source]
-	if stored == nil {
-		return false, nil
+	entries.removedCost++
+	if entries.skipped != nil {
+		return
 	}
-	var entry *sortedrun.Entry
-	if source == sourceLive {
-		entry = stored.NextChange() // Next could pass many removed entries beyond the heads of the other sources.
+	span := entries.spans.findSpan(key)
+	if span == nil {
+		return
+	}
+	entries.skipped, entries.removedCost = span, entries.removedCost+spanSkipCost
+	if minVersion := min(span.versionCount, entries.versionCount); entries.isReverse {
+		entries.selectWithinBounds(span.lower, append([]byte{}, key...), minVersion)
 	} else {
-		entry = stored.Next()
+		entries.selectWithinBounds(computeSuccessor(key), span.upper, minVersion)
 	}
-	if entry == nil {
-		return false, stored.Err()
-	}
-	head.Key, head.Version, head.IsDead = entry.Key, entry.Version, entry.IsRemoved || source == sourceDead
-	return true, nil
 }
 
-func (entries *entryIterator) close() {
-	for source, stored := range entries.stored {
-		if stored != nil {
-			stored.Close()
-		}
-		entries.stored[source], entries.hasHead[source], entries.isUsed[source] = nil, false, false
+// leaveSpan continues after the skipped span. It returns false if there is none, or if the scan ends with it.
+func (entries *entryIterator) leaveSpan() bool {
+	span, bounds := entries.skipped, &entries.bounds
+	entries.skipped = nil
+	switch {
+	case span == nil:
+		return false
+	case entries.isReverse && bytes.Compare(bounds.Lower, span.lower) < 0:
+		entries.selectWithinBounds(nil, span.lower, 0)
+	case !entries.isReverse && span.upper != nil && (bounds.Upper == nil || bytes.Compare(span.upper, bounds.Upper) < 0):
+		entries.selectWithinBounds(span.upper, nil, 0)
+	default:
+		return false
 	}
+	return true
+}
+
+// recordSpan records the keys from firstRemovedKey to item, or to the end of the scan.
+func (entries *entryIterator) recordSpan() {
+	span := emptySpan{versionCount: entries.versionCount}
+	switch item := entries.item; {
+	case entries.isReverse && item != nil:
+		span.lower, span.upper = computeSuccessor(item.Key), computeSuccessor(entries.firstRemovedKey)
+	case entries.isReverse:
+		span.lower, span.upper = bytes.Clone(entries.bounds.Lower), computeSuccessor(entries.firstRemovedKey)
+	case item != nil:
+		span.lower, span.upper = bytes.Clone(entries.firstRemovedKey), bytes.Clone(item.Key)
+	default:
+		span.lower, span.upper = bytes.Clone(entries.firstRemovedKey), bytes.Clone(entries.bounds.Upper)
+	}
+	entries.spanCache.addSpan(span)
 }

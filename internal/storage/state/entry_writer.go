@@ -187,11 +187,11 @@ func (writer *entryWriter) flushEntries() {
 	}
 	var group overlay.Group
 	for _, queued := range writer.entries {
-		group.AddKey(queued.tree, queued.key)
+		group.AddKey(queued.tree, queued.key, queued.entry)
 	}
 	group.FindLeaves()
 	for number := range writer.entries {
-		writer.addedBytes += group.Put(number, writer.entries[number].entry)
+		writer.addedBytes += group.Put(number)
 	}
 	clear(writer.entries)
 	writer.entries, writer.entryKeys = writer.entries[:0], writer.entryKeys[:0]

@@ -51,3 +51,14 @@ func (store *Store) CountPastEntries(id table.ID, index table.IndexID) (count in
 
 // UseInitialFormat makes an empty store write the format of the first release.
 func (store *Store) UseInitialFormat() { store.format = storeFormat{version: initialFormatVersion} }
+
+// GetEmptySpans returns the number of an index's empty spans, and a value that changes whenever a scan records one.
+func (store *Store) GetEmptySpans(id table.ID, index table.IndexID) (spanCount int, identity any) {
+	cache := &store.getScanHistory(newSpace(spaceLive, id, index)).emptySpans
+	return len(cache.loadSpans()), cache.spans.Load()
+}
+
+// HasTree reports whether the active index buffer has no changes of an index outside a tree.
+func (store *Store) HasTree(id table.ID, index table.IndexID) bool {
+	return store.layers.Load().active.getChanges(newSpace(spaceLive, id, index)).HasTree()
+}

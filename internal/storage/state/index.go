@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
@@ -265,13 +266,11 @@ func (reader *versionReader) findOldestVersionFrom(index, limit uint64) error {
 // findAnchor returns the first anchor of key in [begin, end), or end if there is none.
 func (target *tableStore) findAnchor(key []byte, begin, end uint64) (uint64, error) {
 	var entries entryIterator
-	bounds := Range{Lower: appendAnchorKey(nil, key, begin), Upper: appendAnchorKey(nil, key, end)}
-	entries.open(target.store, newSpace(spaceAnchor, target.id, 0), bounds, maxHeight)
+	bounds := Range{Lower: appendAnchorKey(nil, key, begin), Upper: appendAnchorKey(nil, key, end), ignoresSpans: true}
+	entries.open(target.store, newSpace(spaceAnchor, target.id, 0), bounds, maxHeight, math.MaxUint64)
 	defer entries.close()
-	for entries.next() {
-		if !entries.item.IsDead {
-			return entries.item.Version, nil
-		}
+	if entries.next() {
+		return entries.item.Version, nil
 	}
 	return end, entries.err
 }

@@ -20,6 +20,8 @@ type Range struct {
 	isLazy bool
 	// isOccasional keeps the scan from making later index buffers maintain a tree.
 	isOccasional bool
+	// ignoresSpans is for an index that may be backfilled, which adds entries with old versions.
+	ignoresSpans bool
 }
 
 // Iterator visits rows in index order. It is not safe for concurrent use and must be closed.
@@ -58,11 +60,12 @@ func newIterator(counts tableCounts, height proof.Height, schema *table.Schema, 
 			return iterator
 		}
 	}
+	versionCount := counts.versionCount
 	if includesTombstones {
-		height = 0
+		height, versionCount = 0, 0
 	}
 	iterator.reader, iterator.lookahead = counts.table.newVersionReader(), acquireLookahead()
-	iterator.entries.open(counts.table.store, newSpace(spaceLive, counts.id, bounds.Index), bounds, height)
+	iterator.entries.open(counts.table.store, newSpace(spaceLive, counts.id, bounds.Index), bounds, height, versionCount)
 	// Pruning publishes its limit before it deletes entries, so sources that were opened before this check are complete.
 	if counts.isPruned() || counts.isIndexPruned(bounds.Index, iterator.height) {
 		iterator.Close()
@@ -115,7 +118,7 @@ func (iterator *Iterator) advance(needsRow bool) (found bool) {
 func (iterator *Iterator) resolveEntry() (found bool, err error) {
 	entry, reader := iterator.entry, &iterator.reader
 	isUnchanged := entry.Version < iterator.versionCount
-	if isUnchanged && entry.IsDead && !iterator.includesTombstones || !isUnchanged && iterator.isLaterKey() {
+	if !isUnchanged && iterator.isLaterKey() {
 		return false, nil
 	}
 	if isUnchanged && iterator.index != nil {

@@ -81,7 +81,7 @@ func (group *lookahead) readGroup(entries *entryIterator, isCold bool) {
 	switch {
 	case isCold:
 		maxLength, group.nextLength = maxColdLookaheadLength, max(group.nextLength, cpucache.GroupLength)
-	case entries.isLazy:
+	case entries.bounds.isLazy:
 		group.nextLength = 1
 	}
 	keyBytes := group.keyBytes[:0]

@@ -14,6 +14,7 @@ const rememberedBufferCount = 16
 type scanHistory struct {
 	// lastBufferNumber is that of the active index buffer during the last scan, or 0.
 	lastBufferNumber atomic.Uint64
+	emptySpans       emptySpanCache
 }
 
 func (store *Store) getScanHistory(space lsm.Space) *scanHistory {

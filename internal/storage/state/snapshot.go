@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
@@ -200,7 +199,7 @@ func (snapshot *Snapshot) findVersion(id table.ID, key []byte, height proof.Heig
 
 // fetchVersion reads the newest version of key at a pruned height.
 func (reader *versionReader) fetchVersion(key []byte, height proof.Height) (found bool, _ error) {
-	upper := slices.Concat(key, []byte{0})
+	upper := computeSuccessor(key)
 	entry, err := reader.table.newRemoteScan(height, Range{Lower: upper[:len(key)], Upper: upper}, true).readRow(reader)
 	return entry != nil && err == nil, err
 }

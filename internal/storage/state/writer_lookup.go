@@ -309,7 +309,8 @@ func (writer *Writer) openIterator(id table.ID, schema *table.Schema, bounds Ran
 	}
 	if err != nil {
 		writer.store.setFailure(err)
-		return &Iterator{entries: entryIterator{err: err}}
+		return &Iterator{entries: entryIterator{entrySources: entrySources{err: err}}}
 	}
+	bounds.ignoresSpans = true
 	return newIterator(target.getCounts(), writer.height, schema, bounds, includesTombstones)
 }

@@ -39,7 +39,7 @@ func (iterator *Iterator) probeGap(lower, upper []byte) (hasEntry bool) {
 // Scan returns an iterator over a selection, or nil if its range is known to be empty.
 func (db *DB) Scan(space Space, selection sortedrun.Selection) (*Iterator, error) {
 	lower, upper := selection.Lower, selection.Upper
-	if upper != nil && bytes.Compare(lower, upper) >= 0 || db.getSpace(space) == nil {
+	if upper != nil && bytes.Compare(lower, upper) >= 0 || db.IsKnownEmpty(space, lower, upper) {
 		return nil, nil
 	}
 	iterator, err := db.NewIterator(space)

@@ -12,12 +12,13 @@ type Group struct {
 type path struct {
 	tree   *Tree
 	target searchKey
+	entry  Entry
 	node   child // Zero if the tree was empty.
 }
 
 // AddKey adds a key, which must stay unchanged while the Group is in use.
-func (group *Group) AddKey(tree *Tree, key []byte) {
-	group.paths[group.pathCount] = path{tree, newSearchKey(key), child{branch: tree.loadRoot()}}
+func (group *Group) AddKey(tree *Tree, key []byte, entry Entry) {
+	group.paths[group.pathCount] = path{tree, newSearchKey(key), entry, child{branch: tree.loadRoot()}}
 	group.pathCount++
 }
 
@@ -28,6 +29,7 @@ func (group *Group) FindLeaves() {
 		for number := range group.pathCount {
 			current := &group.paths[number]
 			if current.node.branch != nil {
+				current.node.branch.raiseMaxVersion(current.entry.Version)
 				current.node, _, _ = current.node.branch.findChild(&current.target, false, current.tree)
 				isDescending = true
 			}
@@ -36,7 +38,7 @@ func (group *Group) FindLeaves() {
 }
 
 // Put is Tree.Put for one of the keys.
-func (group *Group) Put(number int, entry Entry) (addedBytes int) {
+func (group *Group) Put(number int) (addedBytes int) {
 	current := &group.paths[number]
-	return current.tree.putIntoLeaf(current.node.leaf, &current.target, entry)
+	return current.tree.putIntoLeaf(current.node.leaf, &current.target, current.entry)
 }

@@ -8,12 +8,13 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 )
 
-// Iterator visits a key range, one leaf at a time. It returns every key that was in the range at its
+// Iterator visits a selection, one leaf at a time. It returns every key that was selected at its
 // creation, with an entry at least that recent, and possibly keys added since.
 type Iterator struct {
-	tree         *Tree
-	lower, upper []byte
-	isReverse    bool
+	tree                 *Tree
+	lower, upper         []byte
+	minVersion           uint64
+	isReverse, isStarted bool
 
 	leaf  *leaf
 	order slotOrder
@@ -26,11 +27,19 @@ type Iterator struct {
 
 // NewIterator returns an iterator over a selection.
 func (tree *Tree) NewIterator(selection sortedrun.Selection) Iterator {
-	return Iterator{tree: tree, lower: selection.Lower, upper: selection.Upper, isReverse: selection.IsReverse}
+	return Iterator{tree: tree, lower: selection.Lower, upper: selection.Upper, minVersion: selection.MinVersion, isReverse: selection.IsReverse}
 }
 
 // Next returns the next item, or nil at the end. The item is valid until the next call.
 func (iterator *Iterator) Next() *Item {
+	for {
+		if item := iterator.readItem(); item == nil || item.Version >= iterator.minVersion {
+			return item
+		}
+	}
+}
+
+func (iterator *Iterator) readItem() *Item {
 	for iterator.beginRank >= iterator.endRank {
 		if !iterator.loadNextLeaf() {
 			return nil
@@ -50,7 +59,7 @@ func (iterator *Iterator) Next() *Item {
 }
 
 // findNextLeaf descends from root to the leaf that covers the keys in (lowerFence, upperFence]. A nil
-// fence is unbounded.
+// fence is unbounded. It returns a nil leaf for a subtree whose versions are all below minVersion.
 func (iterator *Iterator) findNextLeaf(root *branch) (found *leaf, lowerFence, upperFence *storedKey) {
 	arena := &iterator.tree.arena
 	var target *searchKey
@@ -70,6 +79,9 @@ func (iterator *Iterator) findNextLeaf(root *branch) (found *leaf, lowerFence, u
 		if rank < order.countSlots() {
 			upperFence = &parent.keys[order.getSlot(rank)]
 		}
+		if iterator.minVersion > 0 && next.loadMaxVersion() < iterator.minVersion {
+			break
+		}
 		found, parent = next.leaf, next.branch
 	}
 	return found, lowerFence, upperFence
@@ -77,19 +89,31 @@ func (iterator *Iterator) findNextLeaf(root *branch) (found *leaf, lowerFence, u
 
 func (iterator *Iterator) loadNextLeaf() bool {
 	root := iterator.tree.loadRoot()
-	if root == nil || iterator.leaf != nil && iterator.separator == nil {
+	if root == nil || iterator.isStarted && iterator.separator == nil || root.maxVersion.Load() < iterator.minVersion {
 		return false
 	}
 	current, lowerFence, upperFence := iterator.findNextLeaf(root)
-	arena, order := &iterator.tree.arena, current.loadOrder()
-	beginRank, endRank := 0, order.countSlots()
-	if lowerFence == nil || bytes.Compare(arena.getKey(lowerFence), iterator.lower) < 0 {
-		beginRank, _ = current.findRank(order, new(newSearchKey(iterator.lower)), arena)
-		lowerFence = nil
+	arena := &iterator.tree.arena
+	isFirst := lowerFence == nil || bytes.Compare(arena.getKey(lowerFence), iterator.lower) < 0
+	isLast := iterator.upper != nil && (upperFence == nil || bytes.Compare(iterator.upper, arena.getKey(upperFence)) <= 0)
+	switch iterator.isStarted = true; {
+	case iterator.isReverse && !isFirst:
+		iterator.separator = lowerFence
+	case !iterator.isReverse && !isLast:
+		iterator.separator = upperFence
+	default:
+		iterator.separator = nil
 	}
-	if iterator.upper != nil && (upperFence == nil || bytes.Compare(iterator.upper, arena.getKey(upperFence)) <= 0) {
+	if current == nil {
+		return true
+	}
+	order := current.loadOrder()
+	beginRank, endRank := 0, order.countSlots()
+	if isFirst {
+		beginRank, _ = current.findRank(order, new(newSearchKey(iterator.lower)), arena)
+	}
+	if isLast {
 		endRank, _ = current.findRank(order, new(newSearchKey(iterator.upper)), arena)
-		upperFence = nil
 	} else if upperFence != nil {
 		// The left half of a split still lists the keys of the right half.
 		var isEqual bool
@@ -97,10 +121,6 @@ func (iterator *Iterator) loadNextLeaf() bool {
 		if isEqual {
 			endRank++
 		}
-	}
-	iterator.separator = upperFence
-	if iterator.isReverse {
-		iterator.separator = lowerFence
 	}
 	iterator.leaf, iterator.order, iterator.beginRank, iterator.endRank = current, order, beginRank, endRank
 	for rank := beginRank; rank < endRank; rank++ {

@@ -108,7 +108,17 @@ func (order slotOrder) insertSlot(rank int) slotOrder {
 // keySet holds the keys of a node, in insertion order. A slot is immutable once order lists it.
 type keySet struct {
 	order atomic.Uint64
-	keys  [nodeCapacity]storedKey
+	// maxVersion is at least the version of each entry in or below the node, from before that entry is published.
+	maxVersion atomic.Uint64
+	keys       [nodeCapacity]storedKey
+}
+
+// raiseMaxVersion rounds up, so that most calls write nothing.
+func (set *keySet) raiseMaxVersion(version uint64) {
+	const granularity = 32
+	if set.maxVersion.Load() < version {
+		set.maxVersion.Store(version | (granularity - 1))
+	}
 }
 
 func (set *keySet) loadOrder() slotOrder { return slotOrder(set.order.Load()) }
@@ -160,7 +170,7 @@ type leaf struct {
 	// movedCount is the number of last ranks that a split has copied to another leaf. It belongs to the writer.
 	// Readers exclude those by the separator in the parent.
 	movedCount int
-	_          [16]byte
+	_          [8]byte
 }
 
 // copyRanks returns a new leaf with the entries of the ranks [begin, end).
@@ -171,6 +181,7 @@ func (current *leaf) copyRanks(tree *Tree, begin, end int) child {
 		slot := order.getSlot(begin + index)
 		copied.keys[index], copied.values[index] = current.keys[slot], current.values[slot]
 	}
+	copied.raiseMaxVersion(current.maxVersion.Load())
 	copied.order.Store(uint64(newIdentityOrder(end - begin)))
 	return allocated
 }
@@ -183,7 +194,14 @@ const firstChildSlot = nodeCapacity
 type branch struct {
 	keySet
 	children [nodeCapacity + 1]atomic.Uint32
-	_        [16]byte
+	_        [8]byte
+}
+
+func (node child) loadMaxVersion() uint64 {
+	if node.leaf != nil {
+		return node.leaf.maxVersion.Load()
+	}
+	return node.branch.maxVersion.Load()
 }
 
 // prefetch requests the whole node, whose order, keys and values would otherwise miss one after another.
@@ -227,6 +245,7 @@ func (parent *branch) findChild(target *searchKey, isExclusive bool, tree *Tree)
 func (parent *branch) copyRanks(tree *Tree, begin, end int) child {
 	allocated := tree.allocateBranch()
 	copied, order := allocated.branch, parent.loadOrder()
+	copied.raiseMaxVersion(parent.maxVersion.Load())
 	copied.storeChild(firstChildSlot, parent.loadChild(order.getChildSlot(begin)))
 	for index := range end - begin {
 		slot := order.getSlot(begin + index)

@@ -77,7 +77,9 @@ func (tree *Tree) Put(key []byte, entry Entry) (addedBytes int) {
 	}
 	var halves split
 	if tree.insertIntoBranch(root, &target, packEntry(entry), &halves) {
+		maxVersion := root.maxVersion.Load()
 		root = tree.allocateBranch().branch
+		root.raiseMaxVersion(maxVersion)
 		root.replaceChild(0, &halves)
 		tree.root.Store(root)
 	}
@@ -93,10 +95,13 @@ func (tree *Tree) Append(key []byte, entry Entry) (addedBytes int, isAppended bo
 	if order := last.loadOrder(); bytes.Compare(key, tree.arena.getKey(&last.keys[order.getSlot(order.countSlots()-1)])) <= 0 {
 		return 0, false
 	}
+	if last.maxVersion.Load() < entry.Version {
+		return tree.Put(key, entry), true
+	}
 	return tree.putIntoLeaf(last, new(newSearchKey(key)), entry), true
 }
 
-// putIntoLeaf is Put, given a leaf that has covered the key.
+// putIntoLeaf is Put, given a leaf that has covered the key, and whose ancestors have a sufficient maxVersion.
 func (tree *Tree) putIntoLeaf(found *leaf, target *searchKey, entry Entry) (addedBytes int) {
 	// A leaf that has been split stays full, so any other still covers the key.
 	if found == nil || found.loadOrder().countSlots() == nodeCapacity {
@@ -109,6 +114,7 @@ func (tree *Tree) putIntoLeaf(found *leaf, target *searchKey, entry Entry) (adde
 
 // insertIntoBranch sets halves if current had to be split.
 func (tree *Tree) insertIntoBranch(current *branch, target *searchKey, value uint64, halves *split) (isSplit bool) {
+	current.raiseMaxVersion(value >> flagCount)
 	next, order, rank := current.findChild(target, false, tree)
 	if next.leaf != nil && next.leaf.movedCount > 0 {
 		next = next.leaf.copyRanks(tree, 0, nodeCapacity-next.leaf.movedCount)
@@ -148,6 +154,7 @@ func chooseSplitRank(insertedRank int) int {
 // insertIntoLeaf sets halves if current had to be split.
 func (tree *Tree) insertIntoLeaf(left child, target *searchKey, value uint64, halves *split) (isSplit bool) {
 	current := left.leaf
+	current.raiseMaxVersion(value >> flagCount)
 	order := current.loadOrder()
 	rank, found := current.findRank(order, target, &tree.arena)
 	if found {

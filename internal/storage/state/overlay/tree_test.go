@@ -47,31 +47,46 @@ func TestTreeMatchesSortedMap(t *testing.T) {
 		require.Equal(t, expected, actual)
 
 		entry := Entry{Version: 1<<40 + uint64(step), IsDead: random.IntN(2) == 0, IsNew: random.IntN(2) == 0}
-		if _, isAppended := tree.Append(key, entry); !isAppended {
+		if _, isAppended := tree.Append(key, entry); !isAppended && step%2 == 0 {
 			tree.Put(key, entry)
+		} else if !isAppended {
+			var group Group
+			group.AddKey(tree, key, entry)
+			group.FindLeaves()
+			group.Put(0)
 		}
 		if exists {
 			entry.IsNew = expected.IsNew
 		}
 		model[string(key)] = entry
-		if step%400 == 0 {
-			requireRange(t, tree, model, nil, nil, step%800 == 0)
-			requireRange(t, tree, model, generateKey(random), generateKey(random), step%800 == 0)
+		if step%1000 == 0 {
+			requireRange(t, tree, model, nil, nil, step%2000 == 0)
+			requireRange(t, tree, model, generateKey(random), generateKey(random), step%2000 == 0)
 		}
 	}
 }
 
 func requireRange(t *testing.T, tree *Tree, model map[string]Entry, lower, upper []byte, isReverse bool) {
+	var maxVersion uint64
+	for _, entry := range model {
+		maxVersion = max(maxVersion, entry.Version)
+	}
+	for _, age := range []uint64{maxVersion, min(maxVersion, 1000), min(maxVersion, 3)} {
+		requireSelection(t, tree, model, sortedrun.Selection{Lower: lower, Upper: upper, MinVersion: maxVersion - age, IsReverse: isReverse})
+	}
+}
+
+func requireSelection(t *testing.T, tree *Tree, model map[string]Entry, selection sortedrun.Selection) {
 	var expected, actual []Item
 	for _, key := range slices.Sorted(maps.Keys(model)) {
-		if key >= string(lower) && (upper == nil || key < string(upper)) {
+		if key >= string(selection.Lower) && (selection.Upper == nil || key < string(selection.Upper)) && model[key].Version >= selection.MinVersion {
 			expected = append(expected, Item{[]byte(key), model[key]})
 		}
 	}
-	if isReverse {
+	if selection.IsReverse {
 		slices.Reverse(expected)
 	}
-	items := tree.NewIterator(sortedrun.Selection{Lower: lower, Upper: upper, IsReverse: isReverse})
+	items := tree.NewIterator(selection)
 	for item := items.Next(); item != nil; item = items.Next() {
 		actual = append(actual, *item)
 	}
@@ -136,5 +151,22 @@ func TestMemoryPerKeyIsBoundedInEveryOrder(t *testing.T) {
 			totalBytes += tree.Put(binary.BigEndian.AppendUint64(nil, index*multiplier), Entry{})
 		}
 		require.Less(t, totalBytes/keyCount, 120, name) // This includes the nodes that splits have replaced.
+	}
+}
+
+func TestIteratorSkipsSubtreesWithoutNewVersions(t *testing.T) {
+	const keyCount, changedKey, maxDescentCount = 100_000, 77_777, 100
+	tree := new(Tree)
+	for number := range uint64(keyCount) {
+		tree.Append(binary.BigEndian.AppendUint64(nil, number), Entry{Version: number})
+	}
+	tree.Put(binary.BigEndian.AppendUint64(nil, changedKey), Entry{Version: 2 * keyCount})
+	for _, isReverse := range []bool{false, true} {
+		items, descentCount, leafCount := tree.NewIterator(sortedrun.Selection{MinVersion: 2 * keyCount, IsReverse: isReverse}), 0, 0
+		for ; items.loadNextLeaf(); items.beginRank, items.endRank = 0, 0 {
+			descentCount, leafCount = descentCount+1, leafCount+min(1, items.endRank)
+		}
+		require.Equal(t, 1, leafCount)
+		require.Less(t, descentCount, maxDescentCount)
 	}
 }
