@@ -186,8 +186,9 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 	return result.isSuccessful, nil
 }
 
+// beginTransaction lets the next statement start the transaction and carry its key, as the Go client does.
 func (c *client) beginTransaction() error {
-	_, err := c.conn.Exec("BEGIN")
+	err := c.conn.SetHints(sqlclient.Hints{Key: c.idempotencyKey, StartsTransaction: true})
 	c.isInTransaction = err == nil
 	return err
 }
@@ -195,7 +196,7 @@ func (c *client) beginTransaction() error {
 func (c *client) rollBack() {
 	if c.isInTransaction {
 		c.isInTransaction = false
-		if _, err := c.conn.Exec("ROLLBACK"); err != nil {
+		if err := c.conn.Rollback(); err != nil {
 			c.disconnect()
 		}
 	}

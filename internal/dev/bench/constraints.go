@@ -78,14 +78,6 @@ func (b *Benchmark) generateIdempotencyKey() string {
 	return proof.GenerateExpiringKey(proof.NewTimestamp(time.Now()), entropy)
 }
 
-// sendIdempotencyKey precedes every attempt with a text statement of its own, as the Go client does.
-func (c *client) sendIdempotencyKey() (err error) {
-	if c.idempotencyKey != "" {
-		_, err = c.conn.Exec("SET idempotency_key = '" + c.idempotencyKey + "'")
-	}
-	return err
-}
-
 // checkConstraints shows that the constraints and idempotency keys were in force during the run.
 func (b *Benchmark) checkConstraints(ctx context.Context, dsns []string) (checks Checks) {
 	dsns = slices.CompactFunc(slices.Clone(dsns), func(left, right string) bool { return b.target.findPartyIndex(left) == b.target.findPartyIndex(right) })

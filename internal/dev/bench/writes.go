@@ -137,7 +137,7 @@ func (c *client) drawWrite(kind operationKind) write {
 // attemptWrite runs w once. Each attempt inserts under new keys, so the rows of an aborted attempt
 // cannot be mistaken for those of its retry.
 func (c *client) attemptWrite(w write) error {
-	if err := c.sendIdempotencyKey(); err != nil {
+	if err := c.conn.SetHints(sqlclient.Hints{Key: c.idempotencyKey}); err != nil {
 		return err
 	}
 	switch w.kind {
