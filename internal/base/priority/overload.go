@@ -17,10 +17,12 @@ const (
 	// MinOverloadLength is the shortest queue that indicates overload. Fewer clients limit their own latency,
 	// because each has one request at a time.
 	MinOverloadLength = 256
-	// Overload begins if the delay exceeds MaxQueueDelay throughout overloadWindow, and the queue loses less than
-	// 1/minDrainDivisor of its length meanwhile. It ends after an overloadWindow without a refusal.
-	overloadWindow  = 200 * time.Millisecond
-	minDrainDivisor = 10
+	// Overload begins if the delay exceeds MaxQueueDelay throughout overloadWindow, ends above minOverloadDelay, and
+	// the queue loses less than 1/minDrainDivisor of its length meanwhile. It ends after an overloadWindow without a refusal.
+	// minOverloadDelay spares a pool of connections that merely keeps the node busy, whose queue cannot grow.
+	minOverloadDelay = 3 * MaxQueueDelay
+	overloadWindow   = 200 * time.Millisecond
+	minDrainDivisor  = 10
 )
 
 // OverloadDetector tells overload from the backlog after a stall, which drains by itself. The zero value is not
@@ -38,20 +40,20 @@ func (detector *OverloadDetector) ShouldRefuse(now time.Time, delay time.Duratio
 		detector.windowStart = time.Time{}
 		return false
 	}
-	if !now.Before(detector.overloadEnd) && !detector.detectStandingQueue(now, queueLength) {
+	if !now.Before(detector.overloadEnd) && !detector.detectStandingQueue(now, delay, queueLength) {
 		return false
 	}
 	detector.windowStart, detector.overloadEnd = time.Time{}, now.Add(overloadWindow)
 	return true
 }
 
-func (detector *OverloadDetector) detectStandingQueue(now time.Time, queueLength int) bool {
+func (detector *OverloadDetector) detectStandingQueue(now time.Time, delay time.Duration, queueLength int) bool {
 	switch hasWindow := !detector.windowStart.IsZero(); {
 	case queueLength < MinOverloadLength:
 		detector.windowStart = time.Time{}
 	case hasWindow && now.Sub(detector.windowStart) < overloadWindow:
 	case hasWindow && queueLength > detector.initialLength-detector.initialLength/minDrainDivisor:
-		return true
+		return delay > minOverloadDelay
 	default:
 		detector.windowStart, detector.initialLength = now, queueLength
 	}

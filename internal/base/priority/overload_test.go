@@ -47,7 +47,7 @@ func (model *queueModel) stall(load float64, duration time.Duration) {
 func TestOverloadIsShedUntilItEnds(t *testing.T) {
 	for _, load := range []float64{1.1, 3, 10} {
 		model := &queueModel{now: time.Unix(1, 0)}
-		model.run(load, time.Second)
+		model.run(load, 2*time.Second)
 		require.Less(t, model.maxDelay, 250*time.Millisecond, "load=%v", load)
 		model.run(load, time.Second)
 		require.Equal(t, MaxQueueDelay, model.maxDelay, "load=%v", load)
@@ -68,6 +68,13 @@ func TestBacklogAfterAStallIsNotShed(t *testing.T) {
 			require.Greater(t, model.maxDelay, MaxQueueDelay)
 			require.Zero(t, model.refuseCount, "stall=%v", stall)
 		}
+	}
+}
+
+func TestPoolThatKeepsTheNodeBusyIsNotShed(t *testing.T) {
+	var detector OverloadDetector
+	for second := range int64(10) {
+		require.False(t, detector.ShouldRefuse(time.Unix(second+1, 0), minOverloadDelay, 10*MinOverloadLength))
 	}
 }
 
