@@ -44,6 +44,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | State | [state-layout](state-layout.md) | Versions, snapshots and bitmaps |
 | | [state-indexes](state-indexes.md) | Index writes, absent keys and compaction |
 | | [overload](overload.md) | Shedding, and priorities for transactions, reports and handshakes |
+| | [full-disks](full-disks.md) | Pruning, refusing and resuming as a disk fills |
 | | [background-work](background-work.md) | Heap growth, collections and other bursts behind the p99 |
 | | [state-transfer](state-transfer.md) | Copying and repairing state from an untrusted peer |
 | | [large-values](large-values.md) | Storing an unchanged large value once |

@@ -61,7 +61,8 @@ func (runtime *Runtime) registerCommonMetrics() {
 		}
 		return float64(getResourceUsage().Maxrss) * 1024
 	})
-	runtime.RegisterGauge("disk_free_ratio", "Free share of the file system that holds the data directory.", runtime.GetFreeDiskRatio)
+	runtime.RegisterGauge("disk_free_ratio", "Free share of the file system that holds the data directory.", runtime.Disk.GetFreeRatio)
+	runtime.RegisterGauge("disk_full", "1 while this node refuses writes because its disk is almost full.", func() float64 { return convertBool(runtime.Disk.Check() != nil) })
 
 	registerStatusGauge := func(name, help string, getValue func(httpapi.Status) float64) {
 		runtime.RegisterGauge(name, help, func() float64 { return getValue(runtime.GetStatus()) })

@@ -45,9 +45,3 @@ func (runtime *Runtime) selectRetention() (nodeconfig.Retention, error) {
 	}
 	return defaultRetention, err
 }
-
-// GetFreeDiskRatio returns the available share of the data directory's file system, or NaN if that is unknown.
-func (runtime *Runtime) GetFreeDiskRatio() float64 {
-	usage, _ := runtime.FS.GetDiskUsage(runtime.Config.DataDirectory)
-	return float64(usage.AvailBytes) / float64(usage.TotalBytes)
-}

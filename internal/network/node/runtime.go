@@ -30,6 +30,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -55,6 +56,7 @@ type Runtime struct {
 	CommitTrace *committrace.Trace
 	Alarms      *alarmstore.Store
 	FS          vfs.FS
+	Disk        *diskspace.Monitor
 	Archive     *archive.Archive
 	// Retention is the effective storage.history_retention.
 	Retention nodeconfig.Retention
@@ -149,6 +151,7 @@ func newRuntime(config nodeconfig.Config, logger *slog.Logger) (*Runtime, error)
 	if runtime.Now == nil {
 		runtime.Now = time.Now
 	}
+	runtime.Disk = diskspace.Open(runtime.FS, config.DataDirectory, runtime.Logger)
 	if err := runtime.loadSecrets(); err != nil {
 		return nil, err
 	}
@@ -248,6 +251,10 @@ func (runtime *Runtime) serve(ctx context.Context, runRole RoleFunc) error {
 		if err := httpServer.Serve(httpListener); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
+		return nil
+	})
+	group.Go(func() error {
+		runtime.Disk.Run(serverContext)
 		return nil
 	})
 	group.Go(func() error {

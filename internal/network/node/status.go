@@ -1,6 +1,8 @@
 package node
 
 import (
+	"strings"
+
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -19,6 +21,9 @@ func (runtime *Runtime) GetStatus() httpapi.Status {
 	}
 	if runtime.Self.Role == proof.RoleLog && status.Leader == nil {
 		status.Leader = new(false)
+	}
+	if err := runtime.Disk.Check(); err != nil {
+		status.Ready, status.Detail = false, strings.TrimSuffix(err.Error()+"; "+status.Detail, "; ")
 	}
 	if refusal := runtime.Endpoint.DescribeKeyRefusal(); refusal != "" && !status.Ready {
 		status.Detail = refusal + "; " + status.Detail

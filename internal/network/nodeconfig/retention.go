@@ -63,8 +63,11 @@ func (retention Retention) ChooseChunkBytes() uint64 {
 
 // ChooseLedgerSegmentBytes is ChooseChunkBytes for the ledger.
 func (retention Retention) ChooseLedgerSegmentBytes() int64 {
-	return 2 * int64(retention.ChooseChunkBytes())
+	return ComputeSegmentBytes(retention.ChooseChunkBytes())
 }
+
+// ComputeSegmentBytes returns the size of ledger segments that goes with chunkBytes.
+func ComputeSegmentBytes(chunkBytes uint64) int64 { return 2 * int64(chunkBytes) }
 
 // ChoosePassInterval returns the time between two passes that delete, seal or upload history.
 func (retention Retention) ChoosePassInterval() time.Duration {

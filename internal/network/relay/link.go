@@ -167,7 +167,10 @@ func (link *link) receiveFrames(ctx context.Context, conn *transport.Conn) error
 		case frameBatch, frameCompressedBatch:
 			err = link.receiveBatch(&pending, &buffers, kind, payload)
 		case frameCommit:
-			if err = link.subscriber.recordContact(ctx); err == nil {
+			if err = link.subscriber.recordContact(ctx); err == nil && link.subscriber.config.WaitForSpace != nil {
+				err = link.subscriber.config.WaitForSpace(ctx)
+			}
+			if err == nil {
 				err = link.subscriber.ingestGroup(pending.takeGroup(payload), bytes.Clone(payload), link.isFallback)
 			}
 		case framePath:

@@ -39,6 +39,8 @@ type SubscriberConfig struct {
 	OnEvidence func(*proof.Evidence)
 	// CheckBranch, if not nil, receives the history up to a source's checkpoint. An error refuses the batches under it.
 	CheckBranch func(*proof.MembershipHistory) error
+	// WaitForSpace, if not nil, precedes each append to Store.
+	WaitForSpace func(context.Context) error
 	// IsOverloaded may be nil. While it returns true, Server forwards no heartbeats, so the siblings select
 	// another source.
 	IsOverloaded func() bool

@@ -23,6 +23,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/partynode"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -240,7 +241,8 @@ func revertLedgerRename(stagingDirectory, dataDirectory string) error {
 func checkEmptyDirectory(dataDirectory string) error {
 	names, err := vfs.Default.List(dataDirectory)
 	names = slices.DeleteFunc(names, func(name string) bool {
-		return name == lockFileName || name == "lost+found" || name == partynode.RestoreDirectoryName || name == node.DefaultRetentionFileName
+		return name == lockFileName || name == "lost+found" || name == partynode.RestoreDirectoryName || name == node.DefaultRetentionFileName ||
+			name == diskspace.ReserveFileName
 	})
 	if len(names) > 0 {
 		slices.Sort(names)

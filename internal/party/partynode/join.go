@@ -16,6 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
 // A pruning node without data joins in two steps: its ledger starts after a recent countersigned height, and then it
@@ -24,15 +25,24 @@ const (
 	joiningStateDirectoryName = StateDirectoryName + ".joining"
 	joinedStateDirectoryName  = StateDirectoryName + ".joined"
 	joinRetryDelay            = time.Second
+	minOmittedVersionCount    = 10_000
 )
 
-// fetchJoinPoint fails if the node could not read the history that a join omits.
-func (partyNode *Node) fetchJoinPoint(ctx context.Context) (*ledger.JoinPoint, error) {
-	point, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime)
-	if err == nil && point.Statement.LastHeight >= transferLedgerGap && partyNode.history.IsUnsupported(ctx) {
-		return nil, errors.New("the release of the party's verifier does not serve pruned history")
+func (partyNode *Node) countVersions() (versionCount uint64) {
+	snapshot := partyNode.State.Snapshot()
+	for _, id := range snapshot.ListTableIDs() {
+		versionCount += snapshot.VersionCount(id)
 	}
-	return point, err
+	return versionCount
+}
+
+// lacksManyVersions reports whether a join would omit much of what the party's verifier has beyond localCount versions.
+// A join copies the conflict window in any case. It returns false if the verifier cannot tell.
+func (partyNode *Node) lacksManyVersions(point *ledger.JoinPoint, localCount uint64) bool {
+	reply, err := partyNode.history.GetSource(verifierclient.HistoryVersionCount)(nil)
+	reader := canon.NewReader(reply)
+	windowCount := uint64(point.GetMembership().Limits.ConflictWindowWrites)
+	return err == nil && reader.ReadUvarint() >= localCount+windowCount+minOmittedVersionCount
 }
 
 // fetchDatedStatement uses a join point, because verifiers of earlier releases serve no other statement with its key changes.
@@ -52,8 +62,8 @@ func (partyNode *Node) openLedger(ctx context.Context) (*ledger.Store, error) {
 	if err != nil || store.Height() > 0 || !partyNode.prunesHistory() {
 		return store, err
 	}
-	point, err := partyNode.fetchJoinPoint(ctx)
-	if err != nil || point.Statement.LastHeight < transferLedgerGap {
+	point, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime)
+	if err != nil || point.Statement.LastHeight < transferLedgerGap && !partyNode.lacksManyVersions(point, 0) {
 		return store, nil //nolint:nilerr // Without a join point the node copies the ledger, until joinIfFarBehind gets one.
 	}
 	partyNode.runtime.Logger.Info("joining the ledger", "height", point.Statement.LastHeight)
@@ -75,13 +85,14 @@ func (partyNode *Node) joinIfFarBehind(ctx context.Context) error {
 		if err := notify.Sleep(ctx, joinRetryDelay); err != nil || partyNode.Subscriber.IsFresh(partyNode.State.Height()) {
 			return err
 		}
-		point, err := partyNode.fetchJoinPoint(ctx)
+		point, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime)
 		if err != nil {
 			continue
 		}
 		height := point.Statement.LastHeight
 		isFarBehind := height >= partyNode.Ledger.Height()+transferLedgerGap ||
-			height >= partyNode.State.Height()+transferStateGap && !partyNode.isCopyingState.Load()
+			!partyNode.isCopyingState.Load() && (height >= partyNode.State.Height()+transferStateGap ||
+				height > partyNode.State.Height() && partyNode.lacksManyVersions(point, partyNode.countVersions()))
 		// A verifier that is catching up offers a later point each time.
 		if isFarBehind && !partyNode.IsDisputed() {
 			partyNode.joinsLate.Store(true)

@@ -21,6 +21,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/party/token"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
 	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/internal/storage/hashindex"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -73,7 +74,8 @@ type Node struct {
 	abortedCount    atomic.Uint64
 	earlyBatchCount atomic.Uint64
 
-	maxSealedHeight atomic.Uint64
+	pruningPassCount atomic.Uint64
+	maxSealedHeight  atomic.Uint64
 	// isCopyingState stays set until the restart that follows a copy, although the state is current before that.
 	isCopyingState atomic.Bool
 	joinsLate      atomic.Bool
@@ -103,7 +105,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	partyNode.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
 		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger, Trace: runtime.CommitTrace,
 		OnEvidence: partyNode.ForkDetector.ReportEvidence, IsOverloaded: partyNode.isOverloaded, OnEarlyBatch: partyNode.prepareEarly,
-		CheckBranch: partyNode.ForkDetector.CheckBranch,
+		CheckBranch: partyNode.ForkDetector.CheckBranch, WaitForSpace: runtime.Disk.WaitForSpace,
 	})
 	partyNode.Comparer = integrity.NewComparer(partyNode.ForkDetector)
 	runtime.SetTokenAuthenticator(partyNode.tokenGate.authenticateToken)
@@ -114,6 +116,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", partyNode.committedCount.Load)
 	runtime.RegisterCounter("aborted_transactions_total", "Replayed transactions of all parties that aborted.", partyNode.abortedCount.Load)
 	runtime.RegisterCounter("early_batches_total", "Replayed batches whose preparation began before their checkpoint arrived.", partyNode.earlyBatchCount.Load)
+	runtime.RegisterCounter("pruning_passes_total", "Attempts to delete or seal expired history.", partyNode.pruningPassCount.Load)
 	runtime.RegisterGauge("pruned_height", "Height below which this node may read history from its verifier.", func() float64 { return float64(partyNode.GetStatus().PrunedHeight) })
 	runtime.RegisterGauge("replay_backlog_batches", "Checkpointed batches that this node has not replayed.", func() float64 {
 		return max(0, float64(partyNode.Subscriber.ReceivedHeight())-float64(partyNode.State.Height()))
@@ -124,7 +127,8 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 func (partyNode *Node) isOverloaded() bool {
 	const maxReplayDelay = time.Second
 	isStarved := partyNode.options.IsStarved
-	return isStarved != nil && isStarved() || partyNode.Subscriber.IsReplayDelayed(partyNode.State.Height(), maxReplayDelay)
+	return isStarved != nil && isStarved() || partyNode.runtime.Disk.GetLevel() >= diskspace.Full ||
+		partyNode.Subscriber.IsReplayDelayed(partyNode.State.Height(), maxReplayDelay)
 }
 
 // Run follows the ledger until ctx ends or a store fails. After each batch is visible in State it calls

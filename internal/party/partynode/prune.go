@@ -5,20 +5,32 @@ import (
 	"errors"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// Below minFreeDiskRatio, a replica node keeps at most diskPressureRetention.
 const (
-	minFreeDiskRatio      = 0.1
-	diskPressureRetention = nodeconfig.Retention(5 * time.Minute)
+	// lowDiskRetention is the longest retention at diskspace.Low.
+	lowDiskRetention = nodeconfig.Retention(5 * time.Minute)
+	// lowDiskPassInterval replaces the time between passes from diskspace.Low on.
+	lowDiskPassInterval = time.Second
+	// A replica node deletes history in chunks of at most 1/minChunksPerDisk of its disk, unless that is below minChunkBytes.
+	minChunksPerDisk, minChunkBytes = 256, 64 << 10
 )
 
 func (partyNode *Node) prunesHistory() bool {
 	return partyNode.runtime.Self.Role == proof.RoleReplica && partyNode.runtime.Retention != nodeconfig.RetainAll
+}
+
+// chooseChunkBytes returns the unit in which history is deleted or sealed, or 0 if none is.
+func (partyNode *Node) chooseChunkBytes() uint64 {
+	chunkBytes, diskBytes := partyNode.runtime.Retention.ChooseChunkBytes(), partyNode.runtime.Disk.GetTotalBytes()
+	if partyNode.prunesHistory() && diskBytes > 0 {
+		return min(chunkBytes, max(diskBytes/minChunksPerDisk, minChunkBytes))
+	}
+	return chunkBytes
 }
 
 // SetMaxSealedHeight tells a verifier's Node that countersigning would resume above height after a crash.
@@ -47,10 +59,18 @@ func (partyNode *Node) getMaxSealedBatchHeight() proof.Height {
 func (partyNode *Node) prunePeriodically(ctx context.Context) error {
 	interval := partyNode.runtime.Retention.ChoosePassInterval()
 	for delay, isFailing := interval, false; ; {
-		if err := notify.Sleep(ctx, delay); err != nil {
-			return err
+		levelChanged := partyNode.runtime.Disk.Changed()
+		if partyNode.runtime.Disk.GetLevel() >= diskspace.Low {
+			delay = min(delay, lowDiskPassInterval)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-levelChanged:
+		case <-time.After(delay):
 		}
 		isDone, err := partyNode.pruneHistory(ctx)
+		partyNode.pruningPassCount.Add(1)
 		if err != nil && !isFailing && ctx.Err() == nil {
 			partyNode.runtime.Logger.Warn("pruning is suspended", "error", err)
 		}
@@ -70,7 +90,7 @@ func (partyNode *Node) findExpiredHeight(retention nodeconfig.Retention) (proof.
 // pruneHistory deletes what is older than the retention, has a quorum's signatures, and is durable at the party's verifier.
 // A verifier seals those versions instead.
 func (partyNode *Node) pruneHistory(ctx context.Context) (isDone bool, err error) {
-	if partyNode.prunesHistory() && partyNode.runtime.GetFreeDiskRatio() < minFreeDiskRatio {
+	if partyNode.prunesHistory() && partyNode.runtime.Disk.GetLevel() >= diskspace.Low {
 		return partyNode.pruneUnderDiskPressure(ctx)
 	}
 	height, err := partyNode.findExpiredHeight(partyNode.runtime.Retention)
@@ -97,7 +117,15 @@ func (partyNode *Node) pruneHistory(ctx context.Context) (isDone bool, err error
 // pruneUnderDiskPressure shortens the retention and needs either a quorum or the party's verifier, so that neither can fill
 // the disk. Each signer of a quorum statement has synced the ledger up to it, from which that verifier can derive all that is deleted here.
 func (partyNode *Node) pruneUnderDiskPressure(ctx context.Context) (isDone bool, err error) {
-	expiredHeight, err := partyNode.findExpiredHeight(min(partyNode.runtime.Retention, diskPressureRetention))
+	retention := min(partyNode.runtime.Retention, lowDiskRetention)
+	if partyNode.runtime.Disk.GetLevel() >= diskspace.Critical {
+		// Only synced heights can be pruned, and the next sync point may be many seconds away.
+		if err := partyNode.State.Sync(); err != nil {
+			return true, err
+		}
+		retention = 0
+	}
+	expiredHeight, err := partyNode.findExpiredHeight(retention)
 	if err != nil || expiredHeight == 0 || partyNode.IsDisputed() {
 		return true, err
 	}

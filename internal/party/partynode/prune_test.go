@@ -13,14 +13,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
-	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/internal/party/partynode"
 	"github.com/vinterhall/vinterdb/internal/party/partynode/partynodetest"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/role/verifier"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/proof"
@@ -31,18 +33,17 @@ import (
 // usageFS reports freePercent as its available space.
 type usageFS struct {
 	vfs.FS
-	freePercent, queryCount atomic.Uint64
+	freePercent atomic.Uint64
 }
 
 func (disk *usageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	disk.queryCount.Add(1)
 	return vfs.DiskUsage{AvailBytes: disk.freePercent.Load(), TotalBytes: 100}, nil
 }
 
-// waitForPruningPass relies on each pass starting with one query.
-func (disk *usageFS) waitForPruningPass(t *testing.T) {
-	expectedCount := disk.queryCount.Load() + 2
-	require.Eventually(t, func() bool { return disk.queryCount.Load() >= expectedCount }, clustertest.Timeout, 10*time.Millisecond)
+// waitForPruningPass returns after a whole pass.
+func waitForPruningPass(t *testing.T, running *partynode.Node) {
+	expectedCount := running.CountPruningPasses() + 2
+	require.Eventually(t, func() bool { return running.CountPruningPasses() >= expectedCount }, clustertest.Timeout, 10*time.Millisecond)
 }
 
 func newLongTestNetwork(t *testing.T) *testNetwork {
@@ -89,6 +90,27 @@ func TestEmptyNodeJoinsOnceAVerifierAnswers(t *testing.T) {
 	require.GreaterOrEqual(t, replica.current.Load().Ledger.PrunedHeight(), proof.Height(minJoinHeight))
 }
 
+func TestEmptyNodeJoinsIfFewBatchesHaveManyVersions(t *testing.T) {
+	network := newTestNetwork(t)
+	limits := network.Genesis.Limits
+	limits.ConflictWindowWrites = 1000
+	network.origin.ApplyAction(proof.ConfigAction{SetLimits: &limits})
+	for batchIndex := range int64(12) {
+		writes := make([]txbody.Write, 1000)
+		for index := range writes {
+			writes[index] = replaytest.NewInsert(network.schema, table.NewInt(rowCount+batchIndex*1000+int64(index)), table.NewInt(0), table.NewBytes(nil))
+		}
+		network.origin.CommitWrites(1, network.schema, writes...)
+	}
+	network.origin.AppendBatch()
+	for _, started := range []partynodetest.Node{network.startVerifier(1), network.startVerifier(2)} {
+		network.WaitForStatus(started, func(status httpapi.Status) bool { return status.QuorumHeight == network.Log.Height() })
+	}
+	replica := network.startReplica(vfs.NewMem())
+	network.requireExpectedState(replica)
+	require.Equal(t, network.Log.Height(), replica.current.Load().Ledger.PrunedHeight())
+}
+
 func TestQuorumReplacesTheOwnVerifierOnlyUnderDiskPressure(t *testing.T) {
 	network, disk := newLongTestNetwork(t), &usageFS{FS: vfs.NewMem()}
 	disk.freePercent.Store(9)
@@ -97,13 +119,14 @@ func TestQuorumReplacesTheOwnVerifierOnlyUnderDiskPressure(t *testing.T) {
 	network.requireExpectedState(replica)
 	running := replica.current.Load()
 	require.NoError(t, running.State.Sync())
-	disk.waitForPruningPass(t)
+	waitForPruningPass(t, running)
 	require.Zero(t, running.Ledger.PrunedHeight(), "without a quorum")
 
 	disk.freePercent.Store(11)
+	require.Eventually(t, func() bool { return running.GetDiskLevel() == diskspace.Normal }, clustertest.Timeout, 10*time.Millisecond)
 	network.WaitForStatus(network.startVerifier(3), func(status httpapi.Status) bool { return status.QuorumHeight == network.Log.Height() })
 	for range 2 { // The node asks the other verifiers every two passes.
-		disk.waitForPruningPass(t)
+		waitForPruningPass(t, running)
 	}
 	require.Zero(t, running.Ledger.PrunedHeight(), "without disk pressure")
 
@@ -133,7 +156,7 @@ func TestOwnVerifierReplacesTheQuorumOnlyUnderDiskPressure(t *testing.T) {
 	network.requireExpectedState(replica)
 	running := replica.current.Load()
 	require.NoError(t, running.State.Sync())
-	disk.waitForPruningPass(t)
+	waitForPruningPass(t, running)
 	require.Zero(t, running.Ledger.PrunedHeight(), "without disk pressure")
 
 	disk.freePercent.Store(9)
@@ -149,7 +172,7 @@ func TestOwnVerifierReplacesTheQuorumOnlyUnderDiskPressure(t *testing.T) {
 		statement := running.Verifier.GetQuorumStatement()
 		return statement != nil && statement.LastHeight == network.Log.Height()
 	}, clustertest.Timeout, 10*time.Millisecond)
-	disk.waitForPruningPass(t)
+	waitForPruningPass(t, running)
 	require.False(t, running.IsDisputed())
 }
 
@@ -180,17 +203,6 @@ func TestRemovedPartyReadsPrunedHistoryFromItsVerifier(t *testing.T) {
 		_, err := running.Ledger.RootAt(1)
 		return err
 	})
-}
-
-func TestEmptyNodeCopiesAllHistoryIfItsVerifierServesNone(t *testing.T) {
-	network := newLongTestNetwork(t)
-	ownVerifier := network.StartNode("party1-verifier", proof.RoleVerifier, vfs.NewMem(), partynodetest.WaitForCancellation)
-	ownVerifier.Endpoint.Handle(verifierclient.StatementService, func(context.Context, *transport.Conn) error { return nil })
-	network.startVerifier(2)
-	network.WaitForStatus(network.startVerifier(3), func(status httpapi.Status) bool { return status.QuorumHeight == network.Log.Height() })
-	replica := network.startPruningReplica(vfs.NewMem())
-	network.requireExpectedState(replica)
-	require.Zero(t, replica.current.Load().GetStatus().PrunedHeight)
 }
 
 func TestConcurrentHistoryReadsWaitForAConnection(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -25,6 +26,9 @@ func (partyNode *Node) replayLedger(ctx context.Context, onApplied func(*proof.B
 	partyNode.replayer.Store(replayer)
 	defer partyNode.replayer.Store(nil)
 	readBatch := func(ctx context.Context, height proof.Height) (*proof.Batch, *proof.Membership, error) {
+		if err := partyNode.runtime.Disk.WaitUntilBelow(ctx, diskspace.ReplayStopped); err != nil {
+			return nil, nil, err
+		}
 		batch, err := partyNode.WaitForBatch(ctx, height)
 		return batch, partyNode.Ledger.Membership().At(height), err
 	}

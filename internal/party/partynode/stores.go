@@ -7,6 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
@@ -16,6 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
 const hashIndexDirectoryName = "transaction-hashes"
@@ -77,7 +79,7 @@ func (partyNode *Node) getLedgerOptions() ledger.Options {
 	return ledger.Options{
 		FS: runtime.FS, Directory: runtime.GetDataPath(LedgerDirectoryName),
 		ArchiveDirectory: runtime.Config.Storage.ArchiveDirectory, Genesis: runtime.Genesis, DefersSmallWrites: true,
-		IsPrunable: partyNode.prunesHistory(), SegmentBytes: runtime.Retention.ChooseLedgerSegmentBytes(), Archive: runtime.Archive,
+		IsPrunable: partyNode.prunesHistory(), SegmentBytes: nodeconfig.ComputeSegmentBytes(partyNode.chooseChunkBytes()), Archive: runtime.Archive,
 		History: partyNode.history.GetSource(verifierclient.HistoryLedger),
 	}
 }
@@ -88,7 +90,7 @@ func (partyNode *Node) getStateOptions() state.Options {
 		Directory: runtime.GetDataPath(StateDirectoryName), FS: runtime.FS, Logger: runtime.Logger,
 		CacheBytes: int64(runtime.Config.Storage.CacheMiB) << 20,
 		BeforeSync: func(proof.Height) error { return partyNode.Ledger.Sync() },
-		ChunkBytes: runtime.Retention.ChooseChunkBytes(), Archive: runtime.Archive, History: partyNode.history.GetSource(verifierclient.HistoryState),
+		ChunkBytes: partyNode.chooseChunkBytes(), Archive: runtime.Archive, History: partyNode.history.GetSource(verifierclient.HistoryState),
 	}
 }
 
@@ -131,5 +133,6 @@ func (partyNode *Node) NewHistoryHandler() transport.Handler {
 		verifierclient.HistoryLedger:            partyNode.Ledger.ServeHistory,
 		verifierclient.HistoryState:             partyNode.State.ServeHistory,
 		verifierclient.HistoryTransactionHashes: partyNode.Hashes.ServeHistory,
+		verifierclient.HistoryVersionCount:      func([]byte) ([]byte, error) { return canon.AppendUvarint(nil, partyNode.countVersions()), nil },
 	})
 }

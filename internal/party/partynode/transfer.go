@@ -83,7 +83,7 @@ func (partyNode *Node) transferState(ctx context.Context, networkHeight proof.He
 			return fmt.Errorf("copy the ledger above height=%d: %w", height, err)
 		}
 	}
-	if partyNode.prunesHistory() && partyNode.State.Height() == 0 && !partyNode.history.IsUnsupported(ctx) {
+	if partyNode.prunesHistory() && partyNode.State.Height() == 0 {
 		return partyNode.joinState(ctx)
 	}
 	statement, err := verifierclient.FetchQuorumStatement(ctx, partyNode.runtime, partyNode.Ledger)

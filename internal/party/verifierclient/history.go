@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
-	"github.com/vinterhall/vinterdb/proof"
 )
 
 // HistoryService answers the reads of pruned history, one at a time per connection. The kind of a request's frame is
@@ -26,6 +24,8 @@ const (
 	HistoryLedger HistoryStore = iota + 1
 	HistoryState
 	HistoryTransactionHashes
+	// HistoryVersionCount answers with the number of all row versions. The previous release closes the connection instead.
+	HistoryVersionCount
 )
 
 // The frames of a reply: any number of frameKeepAlive, then one of the others.
@@ -95,19 +95,6 @@ func (client *HistoryClient) acquireSlot() error {
 		return *failure
 	}
 	return nil
-}
-
-// IsUnsupported reports whether the party's verifier is running, in a release without HistoryService.
-func (client *HistoryClient) IsUnsupported(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, ReceiveTimeout)
-	defer cancel()
-	return slices.ContainsFunc(listOwnVerifiers(client.runtime), func(verifier proof.Node) bool {
-		probeService := func(service string) error {
-			return client.runtime.Endpoint.Call(ctx, verifier, service, func(context.Context, *transport.Conn) error { return nil })
-		}
-		// A verifier that is still starting has neither service.
-		return probeService(StatementService) == nil && errors.Is(probeService(HistoryService), transport.ErrUnknownService)
-	})
 }
 
 func (client *HistoryClient) callVerifier(store HistoryStore, request []byte) (kind byte, reply []byte, err error) {

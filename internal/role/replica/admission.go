@@ -5,6 +5,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/priority"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 )
 
 // errOverloaded is built once, because an overloaded node sends it more often than any other reply.
@@ -13,22 +14,30 @@ var errOverloaded = sqlerror.NewError(sqlerror.CodeOverloaded,
 
 // admission decides which new transactions the node refuses, and counts them.
 type admission struct {
-	overdueCount prometheus.Counter
+	disk                        *diskspace.Monitor
+	overdueCount, fullDiskCount prometheus.Counter
 }
 
-func newAdmission(metrics prometheus.Registerer) *admission {
+func newAdmission(metrics prometheus.Registerer, disk *diskspace.Monitor) *admission {
 	counts := prometheus.NewCounterVec(prometheus.CounterOpts{
-		Name: "vinterdb_shed_transactions_total", Help: "New transactions that got error 1637 before they ran, by the resource that was overloaded.",
+		Name: "vinterdb_shed_transactions_total", Help: "Transactions that were refused before their first statement or write, by the resource that was exhausted.",
 	}, []string{"reason"})
 	metrics.MustRegister(counts)
-	return &admission{overdueCount: counts.WithLabelValues("cpu")}
+	return &admission{disk: disk, overdueCount: counts.WithLabelValues("cpu"), fullDiskCount: counts.WithLabelValues("disk")}
 }
 
 // admitTransaction is an engine.Config.AdmitTransaction.
-func (admission *admission) admitTransaction(isOverdue, _ bool) error {
+func (admission *admission) admitTransaction(isOverdue, isWrite bool) error {
 	if isOverdue {
 		admission.overdueCount.Inc()
 		return errOverloaded
+	}
+	if !isWrite {
+		return nil
+	}
+	if err := admission.disk.Check(); err != nil {
+		admission.fullDiskCount.Inc()
+		return sqlerror.NewError(sqlerror.CodeWriteRefused, "This node refuses writes because %v. Use another node of the party, or retry later", err)
 	}
 	return nil
 }

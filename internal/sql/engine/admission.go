@@ -10,10 +10,11 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
 )
 
-// admitStatement refuses a statement that would start a transaction on an overloaded node. After an admission, the
-// session's statements have priority until its transaction ends.
+// admitStatement refuses a statement that would start a transaction on an overloaded node, or its first write on a node
+// that takes none. After an admission, the session's statements have priority until its transaction ends.
 func (session *Session) admitStatement(statement *parse.Statement) error {
-	if session.isAdmitted || !session.startsTransaction(statement) {
+	isFirstWrite := !session.hasWriteStatement && isRowWrite(statement.Tree)
+	if !isFirstWrite && (session.isAdmitted || !session.startsTransaction(statement)) {
 		return nil
 	}
 	if admit := session.engine.admitTransaction; admit != nil {

@@ -88,8 +88,8 @@ type Config struct {
 	DisablesOptimizer bool
 	// PlannedStatements, unless nil, counts the executions that found no cached plan.
 	PlannedStatements interface{ Inc() }
-	// AdmitTransaction, unless nil, may refuse the first statement of a transaction. isOverdue is wire.Conn.IsOverdue,
-	// and isWrite says that the statement writes rows.
+	// AdmitTransaction, unless nil, may refuse the first statement and the first write of a transaction. isOverdue is
+	// wire.Conn.IsOverdue, which is false after an admission. isWrite says that the statement writes rows.
 	AdmitTransaction func(isOverdue, isWrite bool) error
 	// Scheduler, unless nil, gives long statements their turns.
 	Scheduler *priority.Scheduler

@@ -86,6 +86,9 @@ func VerifyJoinPoint(genesis *proof.Genesis, encoded []byte) (*JoinPoint, error)
 	return point, nil
 }
 
+// GetMembership returns the membership that follows the statement.
+func (point *JoinPoint) GetMembership() *proof.Membership { return point.history.Latest() }
+
 // ProveStatement returns the statement with every change before it, and the proof of its last header.
 func (point *JoinPoint) ProveStatement() (proof.StatementProof, proof.HeaderProof) {
 	return point.history.ProveMembership(point.Statement), point.lastHeader

@@ -1,0 +1,104 @@
+package diskspace
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	marginBytes = 1024
+	totalBytes  = 16 * marginBytes
+)
+
+// smallDisk counts the reserve file and otherBytes as used.
+type smallDisk struct {
+	vfs.FS
+	otherBytes atomic.Uint64
+}
+
+func (disk *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	availableBytes := totalBytes - disk.otherBytes.Load()
+	if info, err := disk.Stat(ReserveFileName); err == nil {
+		availableBytes -= uint64(info.Size())
+	}
+	return vfs.DiskUsage{AvailBytes: availableBytes, TotalBytes: totalBytes}, nil
+}
+
+// setAvailableBytes returns after the next poll.
+func (disk *smallDisk) setAvailableBytes(expected uint64) {
+	usage, _ := disk.GetDiskUsage("")
+	disk.otherBytes.Add(usage.AvailBytes - expected)
+	time.Sleep(maxPollInterval)
+	synctest.Wait()
+}
+
+func startMonitor(t *testing.T, disk vfs.FS) *Monitor {
+	monitor := Open(disk, "", slog.New(slog.DiscardHandler))
+	go monitor.Run(t.Context())
+	return monitor
+}
+
+func TestLevelsFollowTheFreeSpaceWithHysteresis(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := &smallDisk{FS: vfs.NewMem()}
+		monitor := startMonitor(t, disk)
+		for _, step := range []struct {
+			availableBytes uint64
+			expected       Level
+		}{
+			{1638, Normal}, {1637, Low}, {1535, Critical}, {1024, Critical}, {1023, Full}, {1151, Full}, {1152, Critical},
+			{767, FetchingStopped}, {511, ReplayStopped}, {0, ReplayStopped}, {640, FetchingStopped}, {2000, Normal},
+		} {
+			disk.setAvailableBytes(step.availableBytes)
+			require.Equal(t, step.expected, monitor.GetLevel(), "available_bytes=%d", step.availableBytes)
+			require.Equal(t, step.expected >= Full, monitor.Check() != nil)
+		}
+	})
+}
+
+func TestWaitForSpaceEndsWhenSpaceReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, result := &smallDisk{FS: vfs.NewMem()}, make(chan error, 1)
+		monitor := startMonitor(t, disk)
+		disk.setAvailableBytes(0)
+		go func() { result <- monitor.WaitForSpace(t.Context()) }()
+		disk.setAvailableBytes(700)
+		require.Empty(t, result)
+		disk.setAvailableBytes(1000)
+		require.NoError(t, <-result)
+		require.ErrorIs(t, monitor.Check(), ErrFull)
+	})
+}
+
+func TestReserveIsReleasedOnlyByAStartOnAFullDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := &smallDisk{FS: vfs.NewMem()}
+		hasReserve := func() bool {
+			_, err := disk.Stat(ReserveFileName)
+			return err == nil
+		}
+		startMonitor(t, disk)
+		disk.setAvailableBytes(9 * marginBytes)
+		require.False(t, hasReserve())
+		disk.setAvailableBytes(7 * marginBytes)
+		startMonitor(t, disk)
+		disk.setAvailableBytes(0)
+		require.True(t, hasReserve())
+
+		restarted := startMonitor(t, disk)
+		require.False(t, hasReserve())
+		require.Equal(t, float64(marginBytes/reserveDivisor)/totalBytes, restarted.GetFreeRatio())
+		disk.setAvailableBytes(4 * marginBytes)
+		require.True(t, hasReserve())
+	})
+}
+
+func TestUnknownUsageIsNormal(t *testing.T) {
+	require.Equal(t, Normal, Open(vfs.NewMem(), "", slog.New(slog.DiscardHandler)).GetLevel())
+}
