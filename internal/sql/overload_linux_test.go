@@ -27,19 +27,23 @@ func dialNode(t *testing.T, node *sqltest.Node) *sqlclient.Conn {
 	return conn
 }
 
+// costlyAdmission makes each admitted transaction occupy a processor for a millisecond.
+type costlyAdmission struct{}
+
+func (costlyAdmission) AdmitTransaction(isOverdue bool) error {
+	if isOverdue {
+		return sqlerror.NewError(sqlerror.CodeOverloaded, "overloaded")
+	}
+	for start := time.Now(); time.Since(start) < time.Millisecond; {
+	}
+	return nil
+}
+
+func (costlyAdmission) AdmitWrite() error { return nil }
+
 func TestStandingQueueShedsNewTransactionsOnly(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	node := sqltest.NewNetwork(t, nil).StartNode(1, func(config *sqlserver.Config) {
-		config.Engine.AdmitTransaction = func(isOverdue, _ bool) error {
-			if isOverdue {
-				return sqlerror.NewError(sqlerror.CodeOverloaded, "overloaded")
-			}
-			// Each admitted transaction occupies a processor for a millisecond.
-			for start := time.Now(); time.Since(start) < time.Millisecond; {
-			}
-			return nil
-		}
-	})
+	node := sqltest.NewNetwork(t, nil).StartNode(1, func(config *sqlserver.Config) { config.Engine.Admission = costlyAdmission{} })
 	sqltest.ExecuteAll(t, node.OpenDB(""), "CREATE TABLE items (id INT PRIMARY KEY)")
 	open, flood := dialNode(t, node), make([]*sqlclient.Conn, 2*priority.MinOverloadLength)
 	_, err := open.Exec("BEGIN")

@@ -12,7 +12,7 @@ import (
 var errOverloaded = sqlerror.NewError(sqlerror.CodeOverloaded,
 	"This node is overloaded: new transactions wait for over %v. The statement did not run; back off and retry", priority.MaxQueueDelay)
 
-// admission decides which new transactions the node refuses, and counts them.
+// admission implements engine.Admission, and counts its refusals.
 type admission struct {
 	disk                        *diskspace.Monitor
 	overdueCount, fullDiskCount prometheus.Counter
@@ -26,15 +26,15 @@ func newAdmission(metrics prometheus.Registerer, disk *diskspace.Monitor) *admis
 	return &admission{disk: disk, overdueCount: counts.WithLabelValues("cpu"), fullDiskCount: counts.WithLabelValues("disk")}
 }
 
-// admitTransaction is an engine.Config.AdmitTransaction.
-func (admission *admission) admitTransaction(isOverdue, isWrite bool) error {
+func (admission *admission) AdmitTransaction(isOverdue bool) error {
 	if isOverdue {
 		admission.overdueCount.Inc()
 		return errOverloaded
 	}
-	if !isWrite {
-		return nil
-	}
+	return nil
+}
+
+func (admission *admission) AdmitWrite() error {
 	if err := admission.disk.Check(); err != nil {
 		admission.fullDiskCount.Inc()
 		return sqlerror.NewError(sqlerror.CodeWriteRefused, "This node refuses writes because %v. Use another node of the party, or retry later", err)

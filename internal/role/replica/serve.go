@@ -81,7 +81,7 @@ func (r *replica) serveSQL(ctx context.Context) error {
 		IsOverloaded: func() bool { return r.siblings.IsStarved() && r.siblings.HasAttachedSibling() && !r.isCaughtUp() },
 		Engine: engine.Config{
 			PlannedStatements: plannedStatements, ActiveCommitCount: &r.activeCommitCount,
-			AdmitTransaction: newAdmission(r.runtime.Metrics, r.runtime.Disk).admitTransaction, Scheduler: scheduler,
+			Admission: newAdmission(r.runtime.Metrics, r.runtime.Disk), Scheduler: scheduler,
 			Node: r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
 			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20, MemoryPoolBytes: memorybudget.Detect().ChooseSQLPoolBytes(r.runtime.Config.Storage.CacheMiB),
 		},

@@ -10,20 +10,31 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
 )
 
-// admitStatement refuses a statement that would start a transaction on an overloaded node, or its first write on a node
-// that takes none. After an admission, the session's statements have priority until its transaction ends.
+// Admission decides which transactions a node refuses before they have used it. It is safe for concurrent use.
+type Admission interface {
+	// AdmitTransaction precedes the first statement of a transaction. isOverdue is wire.Conn.IsOverdue.
+	AdmitTransaction(isOverdue bool) error
+	// AdmitWrite precedes the first statement of a transaction that writes rows.
+	AdmitWrite() error
+}
+
+// admitStatement returns the node's refusal of statement. After an admission, the session's statements have priority
+// until its transaction ends.
 func (session *Session) admitStatement(statement *parse.Statement) error {
-	isFirstWrite := !session.hasWriteStatement && isRowWrite(statement.Tree)
-	if !isFirstWrite && (session.isAdmitted || !session.startsTransaction(statement)) {
+	admission := session.engine.admission
+	if admission == nil {
 		return nil
 	}
-	if admit := session.engine.admitTransaction; admit != nil {
-		if err := admit(session.conn.IsOverdue(), isRowWrite(statement.Tree)); err != nil {
+	if !session.isAdmitted && session.startsTransaction(statement) {
+		if err := admission.AdmitTransaction(session.conn.IsOverdue()); err != nil {
 			return err
 		}
+		session.isAdmitted = true
+		session.conn.SetPriority(true)
 	}
-	session.isAdmitted = true
-	session.conn.SetPriority(true)
+	if !session.hasWriteStatement && isRowWrite(statement.Tree) {
+		return admission.AdmitWrite()
+	}
 	return nil
 }
 

@@ -13,22 +13,31 @@ import (
 
 const refused = "error 1637"
 
-func connectToSheddingServer(t *testing.T) (_ *client, isShedding *atomic.Bool) {
-	isShedding = new(atomic.Bool)
-	node := sqltest.NewNetwork(t, nil).StartNode(1, func(config *sql.Config) {
-		config.Engine.AdmitTransaction = func(_, _ bool) error {
-			if isShedding.Load() {
-				return sqlerror.NewError(sqlerror.CodeOverloaded, "overloaded")
-			}
-			return nil
-		}
-	})
-	return (&server{Node: node, t: t}).connectClient("multiStatements=true", "CREATE TABLE items (id INT PRIMARY KEY, amount DOUBLE)"), isShedding
+// switchedAdmission refuses what the test selects.
+type switchedAdmission struct{ isShedding, refusesWrites atomic.Bool }
+
+func refuseIf(flag *atomic.Bool) error {
+	if flag.Load() {
+		return sqlerror.NewError(sqlerror.CodeOverloaded, "overloaded")
+	}
+	return nil
+}
+
+func (admission *switchedAdmission) AdmitTransaction(bool) error {
+	return refuseIf(&admission.isShedding)
+}
+
+func (admission *switchedAdmission) AdmitWrite() error { return refuseIf(&admission.refusesWrites) }
+
+func connectToSheddingServer(t *testing.T) (*client, *switchedAdmission) {
+	admission := new(switchedAdmission)
+	node := sqltest.NewNetwork(t, nil).StartNode(1, func(config *sql.Config) { config.Engine.Admission = admission })
+	return (&server{Node: node, t: t}).connectClient("multiStatements=true", "CREATE TABLE items (id INT PRIMARY KEY, amount DOUBLE)"), admission
 }
 
 func TestOnlyNewTransactionsAreShed(t *testing.T) {
-	client, isShedding := connectToSheddingServer(t)
-	isShedding.Store(true)
+	client, admission := connectToSheddingServer(t)
+	admission.isShedding.Store(true)
 	for _, text := range []string{
 		"BEGIN", "SET idempotency_key = 'k'", "SELECT * FROM items", "SELECT 1 UNION SELECT id FROM items", "INSERT INTO items VALUES (1, 1)",
 		"UPDATE items SET amount = 1", "DELETE FROM items", "BEGIN; INSERT INTO items VALUES (1, 1); COMMIT",
@@ -39,40 +48,50 @@ func TestOnlyNewTransactionsAreShed(t *testing.T) {
 	for _, text := range []string{"SET @idempotency_key = 1", "SET time_zone = '+01:00'", "SHOW PROCESSLIST", "ROLLBACK"} {
 		client.requireResult("affected 0", text)
 	}
-	isShedding.Store(false)
+	admission.isShedding.Store(false)
 	client.requireResult("0", "SELECT COUNT(*) FROM items")
 }
 
 func TestOpenTransactionIsFinishedWhileShedding(t *testing.T) {
 	for _, start := range []string{"BEGIN", "SET autocommit = 0; SELECT * FROM items", "SET idempotency_key = 'k'"} {
 		t.Run(start, func(t *testing.T) {
-			client, isShedding := connectToSheddingServer(t)
+			client, admission := connectToSheddingServer(t)
 			client.requireResult("affected 0", start)
-			isShedding.Store(true)
+			admission.isShedding.Store(true)
 			client.requireResult("0", "SELECT COUNT(*) FROM items")
 			client.requireResult("affected 1", "INSERT INTO items VALUES (1, 1)")
 			client.requireResult("affected 0", "COMMIT")
 			client.requireResult(refused, "SELECT COUNT(*) FROM items")
-			isShedding.Store(false)
+			admission.isShedding.Store(false)
 			client.requireResult("1", "SELECT COUNT(*) FROM items")
 		})
 	}
 }
 
 func TestShedStatementLeavesTheSessionUnchanged(t *testing.T) {
-	client, isShedding := connectToSheddingServer(t)
+	client, admission := connectToSheddingServer(t)
 	insert, err := client.conn.PrepareContext(t.Context(), "INSERT INTO items VALUES (?, ?)")
 	require.NoError(t, err)
 	defer insert.Close()
-	isShedding.Store(true)
+	admission.isShedding.Store(true)
 	client.requireResult(refused, "SET idempotency_key = 'k'")
 	client.requireResult(refused, "BEGIN")
 	_, err = insert.Exec(1, 7)
 	require.ErrorContains(t, err, "1637")
-	isShedding.Store(false)
+	admission.isShedding.Store(false)
 	_, err = insert.Exec(2, 41.5)
 	require.NoError(t, err)
 	client.requireResult("affected 0", "ROLLBACK")
 	client.requireResult("2,41.5", "SELECT * FROM items")
 	client.requireResult("affected 1", "SET idempotency_key = 'k'; INSERT INTO items VALUES (3, 0)")
+}
+
+func TestOnlyTheFirstWriteOfATransactionIsRefused(t *testing.T) {
+	client, admission := connectToSheddingServer(t)
+	client.requireResult("affected 1", "BEGIN; INSERT INTO items VALUES (1, 1)")
+	admission.refusesWrites.Store(true)
+	client.requireResult("affected 0", "INSERT INTO items VALUES (2, 1); COMMIT")
+	client.requireResult(refused, "DELETE FROM items")
+	client.requireResult(refused, "BEGIN; DELETE FROM items")
+	client.requireResult("2", "SELECT COUNT(*) FROM items")
 }

@@ -88,9 +88,8 @@ type Config struct {
 	DisablesOptimizer bool
 	// PlannedStatements, unless nil, counts the executions that found no cached plan.
 	PlannedStatements interface{ Inc() }
-	// AdmitTransaction, unless nil, may refuse the first statement and the first write of a transaction. isOverdue is
-	// wire.Conn.IsOverdue, which is false after an admission. isWrite says that the statement writes rows.
-	AdmitTransaction func(isOverdue, isWrite bool) error
+	// Admission may be nil.
+	Admission Admission
 	// Scheduler, unless nil, gives long statements their turns.
 	Scheduler *priority.Scheduler
 	// ActiveCommitCount, unless nil, is raised while a statement commits a series of transactions, so that a planned stop waits for its reply.
@@ -121,7 +120,7 @@ type Engine struct {
 	exportHeight      proof.Height
 	disablesOptimizer bool
 	plannedStatements interface{ Inc() }
-	admitTransaction  func(isOverdue, isWrite bool) error
+	admission         Admission
 	scheduler         *priority.Scheduler
 	activeCommitCount *atomic.Int64
 
@@ -139,7 +138,7 @@ func New(config Config, logger *slog.Logger) (*Engine, error) {
 		node: config.Node, exportHeight: config.ExportHeight, logger: logger, accounts: accounts,
 		disablesOptimizer: config.DisablesOptimizer, plannedStatements: config.PlannedStatements, sessions: map[uint32]*Session{}, startTime: time.Now(),
 	}
-	engine.admitTransaction, engine.scheduler = config.AdmitTransaction, config.Scheduler
+	engine.admission, engine.scheduler = config.Admission, config.Scheduler
 	engine.locks = engine.newLockStore(config.PartySecret)
 	engine.requestCipher = requestrecord.NewCipher(config.Node.Party(), config.PartySecret)
 	engine.activeCommitCount = cmp.Or(config.ActiveCommitCount, new(atomic.Int64))
