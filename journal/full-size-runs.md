@@ -19,3 +19,36 @@ With one real party and 39 emulated ones it took 9 to 21. A replica node of the 
 ## With every stage measured
 
 **Question.** Which hop has the unmeasured 15 ms, and why do emulated parties not show them? Only 160 real nodes produce their heartbeats, reports, tunnels and relays.
+
+One run of 30 s of `trade` and one of 25 s with `--constraints`, at 50,000 tx/s, at bbebee49. That commit has the stages and the first index runs, and no change of the protocols.
+The coordinator's report, with the overall percentiles and the checks, exceeded a limit when the files were collected and was lost. These figures are the machines' own.
+
+| Phase, mean per machine | `trade`: half of the machines | 90% | Last | `--constraints`: half | 90% | Last |
+|---|--:|--:|--:|--:|--:|--:|
+| `queue` | 2.9 | 3.2 | 3.4 | 2.6 | 2.9 | 3.8 |
+| `submit`: to the leader, and into a batch | 7.1 | 8.8 | 10.6 | 14.6 | 17.2 | 30.8 |
+| `replicate` | 12.5 | 13.2 | 14.0 | 34.0 | 36.2 | 53.3 |
+| `announce`: the checkpoint, to a follower | 3.3 | 4.1 | 5.8 | 13.9 | 17.1 | 20.2 |
+| `send` and `deliver`: to the party | 2.4 | 5.5 | 23.3 | 8.4 | 14.1 | 47.8 |
+| `propagate`: the round trip | 30.8 | 40.9 | 42.3 | 31.9 | 42.1 | 69.0 |
+| `replay` | 3.3 | 13.5 | 318 | 18.5 | 101 | 1,822 |
+| `siblings` | 5.2 | 11.8 | 30.3 | 8.8 | 26.7 | 75.9 |
+| Whole transaction, p50 | 71 | 95 | 5,014 | 186 | 4,391 | 9,830 |
+| Whole transaction, p99 | 141 | 807 | 5,603 | 746 | 5,931 | 10,420 |
+| The floor, p50 and p99 over all machines | 37, 70 | | | 43, 136 | | |
+
+The machines committed 50,196 and 46,723 tx/s.
+
+| `trade`, median machine | Cores computing | In the kernel | Other processes, mostly the tunnel | Steal | Share of time with a task waiting for a core | For the disk | Sent, MB/s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Log leader | 0.74 | 0.65 | 1.88 | 1.70 | 33% | 5% | 45 |
+| Log follower | 0.65 | 0.49 | 1.08 | 1.24 | 11% | 3% | 148 |
+| Busiest party's replica node | 1.47 | 0.77 | 1.23 | 1.80 | 23% | 2% | 23 |
+| Other replica node | 1.00 | 0.48 | 0.56 | 0.43 | 23% | 1% | 22 |
+| Verifier | 0.83 | 0.35 | 0.19 | 0.26 | 13% | 2% | 0.2 |
+
+- **The stages now add up**: 67.5 of a p50 of 71. The missing time was on the leader's links. The three stages that cross them take 22.9, against about 7 for the floor's whole replication.
+- **The leader's cost is in packets, not bytes.** It sent a third of a follower's bytes, but its tunnel used 1.9 cores against 1.1. It exchanges small messages with 160 nodes. Emulated parties
+  send no heartbeat polls or reports and share a few tunnels, which is the likely reason why they did not show it. No run isolated that.
+- **The leader was the most starved log node**, with 1.7 and 2.9 cores of steal time. A follower with 0.03 and 0.3 never took over.
+- **The last machines were slow ones that kept their clients.** Seven of the last eight had 1.4 to 2.6 cores of steal time in the `trade` run. The last had a p50 of 5 s beside two healthier siblings.
