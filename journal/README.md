@@ -13,6 +13,8 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [consortium-scale](consortium-scale.md) | Running forty parties |
 | | [commit-path](commit-path.md) | Early batches, two streams and slow siblings at forty parties |
 | | [format-versions](format-versions.md) | Running two format versions, and activating one safely |
+| | [format-4](format-4.md) | Choices in the specification of format version 4 |
+| | [full-size-runs](full-size-runs.md) | Where the time goes on 166 machines |
 | | [operations](operations.md) | Keys, secrets and systemd units that survive a restore |
 | | [fault-suite](fault-suite.md) | Checking the guarantees from the clients' side |
 | | [load-generator](load-generator.md) | The benchmark's own CPU cost, and checks in bounded memory |

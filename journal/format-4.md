@@ -1,0 +1,16 @@
+# Specifying format version 4
+
+[The specification](../docs/format-4/README.md) precedes the code of attachments, confidential columns, trust anchors and bases, because they share one activation and touch the same structures.
+These choices were reasoned, not measured, except where they cite [cold-state](cold-state.md).
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where are attachments listed? | In the submission. A receipt would not cover them, a resent transaction could change them, and two document types would gain members | In the transaction, hashed into `body_hash` |
+| What does a write say about a payload? | The whole cell. The hash would be in the ledger twice, and replay would have to check that no write names another row's payload | An index into that list, or "keep". Replay fills in the rest |
+| How is a payload key wrapped? | AES-GCM with a random nonce: 44 bytes, and 2^32 wraps per set, which three nodes would have to count. A key stream from HKDF: 16 bytes, but our own construction | XAES-256-GCM with the payload's hash as its nonce: 32 bytes, and no limit |
+| When is a reader key current? | Only the newest. A buyer could then abort the opening of a sealed bid by publishing keys | Also for 60 s after its successor, with one publication a minute |
+| How does erasure follow a row through rewrites? | By table IDs and converted keys | By the rule's own ID. The primary key of such a table keeps its encoding |
+| How is a branch ID signed? | A new field in every structure | In place of the network ID, so the first branch's bytes do not change |
+| Where are a base's runs committed? | A new root in the statement, which would wait for the merge | A system row that a quorum's reports update |
+| How does an upgraded network get its first run? | From all history, which a pruned node lacks | From the state at the activation. The frozen key index proves earlier heights |
+| What does a run keep for proofs of past heights? | Each entry's first height, about 4 bytes | The distance to its first version, usually one byte |
