@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
+	"github.com/vinterhall/vinterdb/internal/network/committrace"
 	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
 )
 
@@ -23,7 +24,7 @@ func readStageDurations(t *testing.T, member cluster.Node) map[string]time.Durat
 		require.NoError(t, err)
 		durations[match[1]] = time.Duration(seconds * float64(time.Second))
 	}
-	require.Len(t, durations, 5)
+	require.Len(t, durations, int(committrace.Siblings)+1)
 	return durations
 }
 
@@ -39,7 +40,7 @@ func TestCommitStageMetricAttributesDelaysToTheirStages(t *testing.T) {
 	executeStatements(t, db, "INSERT INTO items VALUES (1)")
 
 	after := readStageDurations(t, origin)
-	for stage, expectedMinimum := range map[string]time.Duration{"queue": 0, "order": roundTrip / 2, "replay": 0, "siblings": sibling.MaxCommitDelay / 2} {
+	for stage, expectedMinimum := range map[string]time.Duration{"queue": 0, "order": roundTrip / 2, "deliver": roundTrip / 4, "replay": 0, "siblings": sibling.MaxCommitDelay / 2} {
 		require.Greater(t, after[stage]-before[stage], expectedMinimum, "stage=%s", stage)
 	}
 }

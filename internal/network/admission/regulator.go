@@ -56,7 +56,7 @@ var policies = [...]policy{
 	},
 	{
 		role: proof.RoleVerifier, behindDelay: 200 * time.Millisecond, targetDelay: 300 * time.Millisecond,
-		lateDelay: time.Second, severeDelay: time.Second, maxMinorityDelay: 5 * time.Second, minBudget: 0.8,
+		lateDelay: 750 * time.Millisecond, severeDelay: 750 * time.Millisecond, maxMinorityDelay: 5 * time.Second, minBudget: 0.8,
 	},
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	pathCount = 256
+	pathCount = 1024
 	// maxGroupLength is the most batches under one checkpoint whose paths are found.
 	maxGroupLength = 64
 	// linkWindow is short enough for the drift of two clocks to stay near 0.1 ms.

@@ -35,7 +35,7 @@ func (partyNode *Node) openStores(ctx context.Context) (_ *relay.Server, err err
 		return nil, fmt.Errorf("open the ledger: %w", err)
 	}
 	runtime.Endpoint.SetPartyMembership(partyNode.Ledger.Membership(), runtime.Self.Party)
-	server := relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: partyNode.Ledger, Logger: runtime.Logger})
+	server := relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: partyNode.Ledger, Logger: runtime.Logger, Trace: runtime.CommitTrace})
 	err = partyNode.openDerivedStores(ctx)
 	if err == nil {
 		return server, nil

@@ -102,6 +102,7 @@ type peerLink struct {
 	// lastAppend identifies the last large append, which may be in transit until lastAppendDeadline. Only Send uses them.
 	lastAppend         appendID
 	lastAppendDeadline time.Time
+	lastClockCopyTime  time.Time
 }
 
 type appendID struct{ term, previousIndex uint64 }
@@ -118,6 +119,11 @@ func (link *peerLink) enqueueMessage(message consensus.Message, now time.Time) {
 	case !isRaft:
 		if kind, _ := message.Encode(); kind == consensus.KindClock {
 			offerMessage(link.heartbeats, message)
+			// The other connection needs a copy only to stay alive.
+			if now.Sub(link.lastClockCopyTime) < consensus.ClockInterval/2 {
+				return
+			}
+			link.lastClockCopyTime = now
 		}
 		offerMessage(link.messages, message)
 	case envelope.Type == raftpb.MsgHeartbeat:

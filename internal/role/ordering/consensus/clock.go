@@ -17,8 +17,8 @@ type networkClock struct {
 	// offsets holds each peer's wall clock at the origin of this node's monotonic clock.
 	offsets map[proof.NodeID]proof.Timestamp
 	// partyOffsets holds the same for the node of each party that reported last.
-	partyOffsets map[proof.PartyID]proof.Timestamp
-	nextSample   time.Duration
+	partyOffsets                    map[proof.PartyID]proof.Timestamp
+	nextSample, frequentSamplingEnd time.Duration
 }
 
 // ObservePartyClock reports the wall clock of a node of party.
@@ -39,17 +39,22 @@ func (node *Node) isConfirmedByParties(reading proof.Timestamp, tolerance time.D
 }
 
 func (node *Node) advanceClock() time.Duration {
-	if node.now >= node.clock.nextSample {
-		node.clock.nextSample = node.now + ClockInterval
+	clock := &node.clock
+	node.finishRoundIfDue()
+	if node.now >= clock.nextSample {
+		clock.nextSample = node.now + ClockInterval
+		if node.now < clock.frequentSamplingEnd && len(node.voters.peers) > 0 {
+			clock.nextSample = node.now + node.drawDuration(maxFrequentSampleInterval/3, maxFrequentSampleInterval)
+		}
 		for _, peer := range node.voters.peers {
 			node.sendClockSample(peer.ID)
 		}
 	}
-	return node.clock.nextSample
+	return clock.nextSample
 }
 
 func (node *Node) sendClockSample(peer proof.NodeID) {
-	sample := clockSample{wallClock: node.environment.ReadWallClock(), sentAt: node.now, majorityRoundTrip: node.getMajorityRoundTrip()}
+	sample := clockSample{wallClock: node.environment.ReadWallClock(), sentAt: node.now, offeredRoundTrip: node.getOfferedRoundTrip()}
 	if received, found := node.findRecentSample(peer); found {
 		sample.echo = received.sample.sentAt + node.now - received.receivedAt
 	}
@@ -58,18 +63,14 @@ func (node *Node) sendClockSample(peer proof.NodeID) {
 
 func (sample clockSample) deliver(node *Node, sender proof.NodeID) {
 	node.clock.offsets[sender] = sample.wallClock.Add(-node.now)
-	node.roundTrips.peers[sender] = peerRoundTrip{sample, node.now}
-	if sender == node.election.leader {
-		node.sampleClockEarly()
-	}
+	node.recordRoundTrip(sender, sample)
 }
 
-// sampleClockEarly sends the next samples now. A leader that seems slow does so at each tick, and its followers
-// with it, so that it can soon compare its links with current measurements of theirs.
-func (node *Node) sampleClockEarly() {
-	if lastSample := node.clock.nextSample - ClockInterval; node.now-lastSample >= tickInterval/2 {
-		node.clock.nextSample = node.now
-		node.advanceClock()
+func (node *Node) sampleClocksFrequently() {
+	clock := &node.clock
+	clock.frequentSamplingEnd = node.now + frequentSamplingTime
+	if clock.nextSample > node.now+maxFrequentSampleInterval && len(node.voters.peers) > 0 {
+		clock.nextSample, node.roundTrips.roundEnd = node.now, node.now
 	}
 }
 

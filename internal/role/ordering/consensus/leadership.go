@@ -21,8 +21,6 @@ const (
 	// maxUnconfirmedTicks ends the term of a leader that can send but not receive. Its heartbeats renew
 	// the followers' leases, and the library's check can take two periods.
 	maxUnconfirmedTicks = 4
-	// For one tick after each batch, the leader wakes every latenessSampleInterval to notice its own pauses.
-	latenessSampleInterval = 20 * time.Millisecond
 	// HandoverTimeout bounds one attempt to transfer the leadership.
 	HandoverTimeout = quorumCheckTicks * tickInterval
 	// checkpointTimeout is how long a leader whose followers answer may fail to produce a checkpoint.
@@ -43,9 +41,8 @@ type leadership struct {
 	followers map[proof.NodeID]*follower
 	// unconfirmedTickCount is the number of rounds of heartbeats since the last confirmation.
 	unconfirmedTickCount int
-	slowness             slowness
-	// deadline is the next time at which the leader has work. maxLateness is the most by which it has missed one since the last confirmation.
-	deadline, maxLateness time.Duration
+	// lastRoundHeight is the checkpoint at the end of the last round of round trips.
+	lastRoundHeight proof.Height
 	// transferee is the node to which the leadership is being transferred, or 0.
 	transferee proof.NodeID
 	// uncheckpointed holds the batches of this term above the checkpoint, in order.
@@ -69,10 +66,12 @@ type follower struct {
 	// fenceHeight is the first height that was appended after the leader learned of fencedIncarnation.
 	fencedIncarnation uint64
 	fenceHeight       proof.Height
+	// rounds holds the newest comparisons with the leader, oldest first.
+	rounds []comparedRound
 }
 
 func (node *Node) beginLeadership() {
-	node.leadership = &leadership{nextTick: node.now + tickInterval, deadline: noDeadline, followers: map[proof.NodeID]*follower{}, admission: admission.NewController()}
+	node.leadership = &leadership{nextTick: node.now + tickInterval, followers: map[proof.NodeID]*follower{}, admission: admission.NewController()}
 }
 
 func (leadership *leadership) getFollower(id proof.NodeID) *follower {
@@ -98,13 +97,7 @@ func (node *Node) advanceLeadership() time.Duration {
 		return noDeadline
 	}
 	leadership := node.leadership
-	leadership.maxLateness = max(leadership.maxLateness, node.now-leadership.deadline)
-	node.handOverIfSlow()
-	leadership.deadline = min(leadership.admission.Advance(node.now, node.getMembership()), node.advanceBatching(), leadership.nextTick)
-	if node.now < leadership.pacer.busyDeadline+tickInterval {
-		leadership.deadline = min(leadership.deadline, node.now+latenessSampleInterval)
-	}
-	return leadership.deadline
+	return min(leadership.admission.Advance(node.now, node.getMembership()), node.advanceBatching(), leadership.nextTick)
 }
 
 func (node *Node) tickLeader() {
@@ -118,8 +111,8 @@ func (node *Node) tickLeader() {
 		node.stepDown("no majority answers", leaderLease)
 		return
 	}
-	if leadership.unconfirmedTickCount > 0 || leadership.slowness.roundCount > 0 {
-		node.sampleClockEarly()
+	if leadership.unconfirmedTickCount > 0 {
+		node.sampleClocksFrequently()
 	}
 	leadership.nextTick = node.now + tickInterval
 	node.raft.Tick()
@@ -150,7 +143,6 @@ func (node *Node) publishHeartbeat(confirmation raft.ReadState) {
 		node.leadership.unconfirmedTickCount = 0
 		requestTime := time.Duration(binary.BigEndian.Uint64(confirmation.RequestCtx))
 		node.environment.PublishHeartbeat(Heartbeat{Term: node.hardState.Term, Height: node.log.CheckpointHeight(), ConfirmedAt: requestTime})
-		node.recordConfirmationRoundTrip(node.now - requestTime)
 	}
 }
 

@@ -22,7 +22,7 @@ type Message interface {
 // Frame kinds. The values are part of the protocol.
 const (
 	KindRaft byte = iota + 1
-	// KindClock is sent to every peer once per ClockInterval.
+	// KindClock is sent to every peer at least once per ClockInterval.
 	KindClock
 	KindQuery
 	KindReport
@@ -205,13 +205,13 @@ type clockSample struct {
 	wallClock proof.Timestamp
 	// sentAt is the sender's monotonic clock. echo is the receiver's last sentAt plus the time since it arrived, or 0.
 	sentAt, echo time.Duration
-	// majorityRoundTrip is the sender's Node.getMajorityRoundTrip.
-	majorityRoundTrip time.Duration
+	// offeredRoundTrip is the sender's Node.getOfferedRoundTrip.
+	offeredRoundTrip time.Duration
 }
 
 func (sample clockSample) Encode() (byte, [][]byte) {
 	buffer := canon.AppendVarint(canon.AppendVarint(nil, sample.wallClock), sample.sentAt)
-	return KindClock, [][]byte{canon.AppendVarint(canon.AppendVarint(buffer, sample.echo), sample.majorityRoundTrip)}
+	return KindClock, [][]byte{canon.AppendVarint(canon.AppendVarint(buffer, sample.echo), sample.offeredRoundTrip)}
 }
 
 func readClockSample(reader *canon.Reader) clockSample {

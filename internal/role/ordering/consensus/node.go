@@ -69,6 +69,7 @@ type Node struct {
 
 	clock       networkClock
 	roundTrips  roundTripState
+	handovers   handoverState
 	syncer      syncState
 	election    electionState
 	voters      voterState
@@ -86,7 +87,7 @@ func New(config Config) (*Node, error) {
 		config: config, log: config.Log, environment: config.Environment, logger: config.Logger,
 		incarnation: config.Random.Uint64() | 1, hardState: config.HardState,
 		clock:       networkClock{offsets: map[proof.NodeID]proof.Timestamp{}, partyOffsets: map[proof.PartyID]proof.Timestamp{}},
-		roundTrips:  roundTripState{peers: map[proof.NodeID]peerRoundTrip{}},
+		roundTrips:  roundTripState{peers: map[proof.NodeID]*peerRoundTrip{}},
 		election:    electionState{ignoredUntil: map[proof.NodeID]time.Duration{}},
 		statusQuery: newPeerStatusQuery(),
 		checkpoints: checkpointState{stopDeadline: noDeadline},
@@ -143,7 +144,7 @@ func (node *Node) handleInput(handle func()) {
 // permanent: the node then ignores all input.
 func (node *Node) Advance() (deadline time.Duration, err error) {
 	node.handleInput(func() {
-		deadline = min(node.advanceClock(), node.advanceRecovery(), node.advanceLeadership(),
+		deadline = min(node.advanceRecovery(), node.advanceLeadership(), node.advanceClock(),
 			node.advanceElection(), node.advanceStatusQuery(), node.enforceFormatVersion())
 		node.startSync()
 	})

@@ -69,6 +69,7 @@ func (node *Node) storeBatch(batch *proof.Batch) {
 	}
 	stopOnError(node.log.Append(batch))
 	node.syncer.hasUnsyncedWrites = true
+	node.sampleClocksFrequently()
 	if replacesBatches || batch.ConfigChange != nil || node.voters.isJoint() {
 		node.updateVoters()
 	}

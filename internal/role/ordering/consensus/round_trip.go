@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,102 +9,115 @@ import (
 )
 
 const (
-	// A leader is slow if its round trip to a majority exceeds twice a follower's by slowLeaderMargin,
-	// in consecutive rounds of heartbeats that add up to slowLeaderTotalRoundTrip. So the slower it is, the
-	// sooner it hands over: after 2 s at the margin, and after slowLeaderRoundCount rounds at the earliest, by
-	// when the followers have reported whether their links have become slow too.
-	slowLeaderMargin         = 40 * time.Millisecond
-	slowLeaderRoundCount     = 5
-	slowLeaderTotalRoundTrip = 400 * time.Millisecond
-	// slowHandoverInterval limits a node's handovers when load makes every leader's links slow.
-	slowHandoverInterval = 30 * time.Second
-	// maxHandoverAttempts bounds the attempts in that interval, because each failed one pauses commits.
-	maxHandoverAttempts = 3
-	roundTripLifetime   = 2 * ClockInterval
+	// For frequentSamplingTime after each batch, and while the leader seems slow, clock samples are sent at random
+	// intervals below maxFrequentSampleInterval. A fixed interval could stay in phase with a node's pauses.
+	frequentSamplingTime      = time.Second
+	maxFrequentSampleInterval = 100 * time.Millisecond
+	// roundDuration is the time over which round trips are averaged.
+	roundDuration     = tickInterval
+	smoothingDivisor  = 8
+	roundTripLifetime = 2 * ClockInterval
 )
 
-// roundTripState measures the links between log nodes with the clock samples. It affects only which
-// node leads, so a wrong measurement, such as an echo from before a restart, is harmless.
+// roundTripState measures the links between log nodes with the clock samples. A sample also waits while its
+// receiver is paused or busy, so a round trip includes that time. It affects only which node leads, so a wrong
+// measurement, such as an echo from before a restart, is harmless.
 type roundTripState struct {
-	peers map[proof.NodeID]peerRoundTrip
-	// Until nextHandoverTime, a handover may only be repeated in handoverTerm, where it has failed.
-	attemptCount     int
-	handoverTerm     uint64
-	nextHandoverTime time.Duration
-}
-
-// slowness describes a leader's consecutive slow rounds of heartbeats.
-type slowness struct {
-	roundCount     int
-	totalRoundTrip time.Duration
-	fasterFollower proof.NodeID
+	peers        map[proof.NodeID]*peerRoundTrip
+	roundEnd     time.Duration
+	hasNewSample bool
+	// majorityRoundTrip is the time in which a majority answered in the last round, or 0 if that is unknown.
+	majorityRoundTrip time.Duration
 }
 
 type peerRoundTrip struct {
 	sample     clockSample
 	receivedAt time.Duration
+	// total and count describe the round trips of the current round. mean is that of the last round with any, and
+	// smoothed the moving average of those.
+	total, count, mean, smoothed time.Duration
+	// offerTotal and offerCount describe the values of clockSample.offeredRoundTrip in the current round.
+	offerTotal, offerCount time.Duration
 }
 
-// findRecentSample returns the newest clock sample from peer, unless it has expired.
-func (node *Node) findRecentSample(peer proof.NodeID) (peerRoundTrip, bool) {
-	newest, found := node.roundTrips.peers[peer]
-	return newest, found && node.now-newest.receivedAt < roundTripLifetime
+// findRecentSample returns the state of peer, unless its newest clock sample has expired.
+func (node *Node) findRecentSample(peer proof.NodeID) (*peerRoundTrip, bool) {
+	newest := node.roundTrips.peers[peer]
+	return newest, newest != nil && node.now-newest.receivedAt < roundTripLifetime
 }
 
-// getMajorityRoundTrip returns the time in which a majority answers this node, or 0 if that is
-// unknown or the node cannot lead.
-func (node *Node) getMajorityRoundTrip() time.Duration {
+func (node *Node) recordRoundTrip(sender proof.NodeID, sample clockSample) {
+	peer, isRecent := node.findRecentSample(sender)
+	switch {
+	case !isRecent:
+		peer = &peerRoundTrip{}
+		node.roundTrips.peers[sender] = peer
+	case sample.sentAt <= peer.sample.sentAt:
+		return // A copy, which has waited behind batches.
+	case sender == node.election.leader && sample.sentAt-peer.sample.sentAt < ClockInterval:
+		// The leader compares its links with current measurements of this node's.
+		node.sampleClocksFrequently()
+	}
+	peer.sample, peer.receivedAt = sample, node.now
+	if sample.offeredRoundTrip > 0 {
+		peer.offerTotal, peer.offerCount = peer.offerTotal+sample.offeredRoundTrip, peer.offerCount+1
+	}
+	if sample.echo != 0 {
+		peer.total, peer.count = peer.total+max(time.Nanosecond, node.now-sample.echo), peer.count+1
+		node.roundTrips.hasNewSample = true
+	}
+}
+
+// getMeans returns the peer's mean round trip in the current round, or else in the last one with a sample, and the
+// smoothed value that includes it.
+func (peer *peerRoundTrip) getMeans() (mean, smoothed time.Duration) {
+	if peer.count == 0 {
+		return peer.mean, peer.smoothed
+	}
+	mean = peer.total / peer.count
+	return mean, cmp.Or(peer.smoothed, mean) + (mean-cmp.Or(peer.smoothed, mean))/smoothingDivisor
+}
+
+// estimateMajorityRoundTrip returns the current mean of the peer that completes a majority, or 0 if it is unknown.
+// Ranking the peers by their current means would select those that happened to miss this node's pauses.
+func (node *Node) estimateMajorityRoundTrip() time.Duration {
+	type rankedPeer struct{ mean, smoothed time.Duration }
 	voters := node.voters.listAll()
-	var roundTrips []time.Duration
+	var peers []rankedPeer
 	for _, voter := range voters {
-		if peer, found := node.findRecentSample(voter.ID); found && peer.sample.echo != 0 {
-			roundTrips = append(roundTrips, max(time.Nanosecond, peer.receivedAt-peer.sample.echo))
+		if peer, found := node.findRecentSample(voter.ID); found && (peer.mean > 0 || peer.count > 0) {
+			mean, smoothed := peer.getMeans()
+			peers = append(peers, rankedPeer{mean, smoothed})
 		}
 	}
 	requiredCount := len(voters) / 2
-	if requiredCount == 0 || len(roundTrips) < requiredCount || node.raft == nil || node.election.isStopping {
+	if requiredCount == 0 || len(peers) < requiredCount {
 		return 0
 	}
-	slices.Sort(roundTrips)
-	return roundTrips[requiredCount-1]
+	slices.SortStableFunc(peers, func(left, right rankedPeer) int { return cmp.Compare(left.smoothed, right.smoothed) })
+	return peers[requiredCount-1].mean
 }
 
-// findFasterFollower returns the best follower that reaches a majority much sooner than in leaderRoundTrip, or 0.
-func (node *Node) findFasterFollower(leaderRoundTrip time.Duration) (best proof.NodeID) {
-	limit := (leaderRoundTrip - slowLeaderMargin) / 2
-	for _, voter := range node.voters.listAll() {
-		peer, found := node.findRecentSample(voter.ID)
-		if roundTrip := peer.sample.majorityRoundTrip; found && roundTrip > 0 && roundTrip < limit && node.isActive(voter.ID) {
-			best, limit = voter.ID, roundTrip
-		}
-	}
-	return best
-}
-
-// recordConfirmationRoundTrip takes the time in which a majority has answered a round of heartbeats. A leader that
-// gets little CPU time can complete a round between two pauses, so its longest pause counts as a round trip too.
-func (node *Node) recordConfirmationRoundTrip(roundTrip time.Duration) {
-	previous := node.leadership.slowness
-	roundTrip = max(roundTrip, node.leadership.maxLateness)
-	node.leadership.slowness, node.leadership.maxLateness = slowness{}, 0
-	if follower := node.findFasterFollower(roundTrip); follower != 0 && node.acceptsRequests() {
-		node.leadership.slowness = slowness{previous.roundCount + 1, previous.totalRoundTrip + roundTrip, follower}
-	}
-}
-
-// handOverIfSlow replaces a slow leader. It delays every commit, and its late heartbeats make healthy
-// replica nodes stale.
-func (node *Node) handOverIfSlow() {
-	state, slow := &node.roundTrips, node.leadership.slowness
-	if slow.roundCount < slowLeaderRoundCount || slow.totalRoundTrip < slowLeaderTotalRoundTrip || !node.acceptsRequests() {
+// finishRoundIfDue needs no timer: without an input there is nothing to measure.
+func (node *Node) finishRoundIfDue() {
+	state := &node.roundTrips
+	if node.now < state.roundEnd {
 		return
 	}
-	node.leadership.slowness = slowness{}
-	if node.now >= state.nextHandoverTime {
-		state.attemptCount, state.handoverTerm, state.nextHandoverTime = 0, node.hardState.Term, node.now+slowHandoverInterval
+	state.roundEnd, state.majorityRoundTrip = node.now+roundDuration, node.estimateMajorityRoundTrip()
+	if node.acceptsRequests() {
+		// While no sample arrives, the unanswered heartbeats are the only sign of a slow link.
+		roundTrip := time.Duration(max(0, node.leadership.unconfirmedTickCount-1)) * tickInterval
+		if state.hasNewSample {
+			roundTrip = max(roundTrip, state.majorityRoundTrip)
+		}
+		if roundTrip > 0 {
+			node.compareWithFollowers(roundTrip)
+		}
 	}
-	if state.handoverTerm == node.hardState.Term && state.attemptCount < maxHandoverAttempts {
-		state.attemptCount++
-		node.transferLeadership(slow.fasterFollower)
+	state.hasNewSample = false
+	for _, peer := range state.peers {
+		peer.mean, peer.smoothed = peer.getMeans()
+		peer.total, peer.count, peer.offerTotal, peer.offerCount = 0, 0, 0, 0
 	}
 }

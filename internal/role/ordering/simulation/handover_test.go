@@ -105,3 +105,123 @@ func TestFailedHandoversAreCapped(t *testing.T) {
 	require.Equal(t, 3, countPauses(25*time.Second))
 	require.NoError(t, w.violation)
 }
+
+// runBusy runs for duration with a transaction every 100 ms, and returns the number of changes of the leader.
+// Every 10 ms it calls injectFault with the leader and the time since the start.
+func (w *world) runBusy(duration time.Duration, injectFault func(leader *host, elapsed time.Duration)) (changeCount int) {
+	const step = 10 * time.Millisecond
+	leader := w.findLeader()
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += step {
+		if current := w.findLeader(); current != nil && current != leader {
+			leader, changeCount = current, changeCount+1
+		}
+		if injectFault(leader, elapsed); elapsed%(10*step) == 0 {
+			w.origins[0].enqueueTransaction()
+		}
+		w.runFor(step)
+	}
+	return changeCount
+}
+
+func (h *host) pausePeriodically(elapsed, period, pause time.Duration) {
+	if elapsed%period == 0 {
+		h.pausedUntil = h.world.now + pause
+	}
+}
+
+func TestALeaderThatPausesHandsOverOnce(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ period, pause, timeout time.Duration }{
+		{time.Second, 300 * time.Millisecond, 3500 * time.Millisecond},
+		{100 * time.Millisecond, 50 * time.Millisecond, 6 * time.Second},
+		{50 * time.Millisecond, 25 * time.Millisecond, 15 * time.Second},
+	} {
+		for seed := *firstSeed; seed < *firstSeed+max(2, *seedCount/10); seed++ {
+			w := newWorld(seed, 3+2*int(seed%2), noDefect)
+			w.commitTransaction(t)
+			w.runBusy(time.Second+w.drawDuration(time.Second), func(*host, time.Duration) {})
+			slow, leadingTime := w.findLeader(), time.Duration(0)
+			changeCount := w.runBusy(test.timeout+3*time.Second, func(leader *host, elapsed time.Duration) {
+				if slow.pausePeriodically(elapsed, test.period, test.pause); leader == slow {
+					leadingTime = elapsed
+				}
+			})
+			t.Logf("pause=%s period=%s seed=%d: handover after %s", test.pause, test.period, seed, leadingTime)
+			require.NoError(t, w.violation)
+			require.Equal(t, 1, changeCount)
+			require.Less(t, leadingTime, test.timeout)
+		}
+	}
+}
+
+// The leader loses its CPU for about half of the time, and the others for 3 to 15%.
+func TestALeaderWithMoreStealTimeHandsOver(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(2, *seedCount/10); seed++ {
+		w := newWorld(seed, 5, noDefect)
+		w.maxLatency = 2 * time.Millisecond
+		w.commitTransaction(t)
+		slow, leadingTime := w.findLeader(), time.Duration(0)
+		changeCount := w.runBusy(30*time.Second, func(leader *host, elapsed time.Duration) {
+			for _, h := range w.hosts {
+				if h == slow && w.drawBool(0.4) && w.now >= h.pausedUntil {
+					h.pausedUntil = w.now + w.drawDuration(40*time.Millisecond)
+				} else if w.drawBool(0.03*float64(h.ID)) && w.now >= h.pausedUntil {
+					h.pausedUntil = w.now + w.drawDuration(20*time.Millisecond)
+				}
+			}
+			if leader == slow {
+				leadingTime = elapsed
+			}
+		})
+		t.Logf("seed=%d: handover after %s", seed, leadingTime)
+		require.NoError(t, w.violation)
+		require.Equal(t, 1, changeCount)
+	}
+}
+
+func TestALeaderStaysWithoutALastingDifference(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func(leader *host, elapsed time.Duration){
+		"rare pauses of the leader": func(leader *host, elapsed time.Duration) {
+			leader.pausePeriodically(elapsed, 8*time.Second, 250*time.Millisecond)
+		},
+		"short pauses of all nodes": func(leader *host, _ time.Duration) {
+			for _, h := range leader.world.hosts {
+				if h.world.drawBool(0.05) {
+					h.pausedUntil = h.world.now + h.world.drawDuration(20*time.Millisecond)
+				}
+			}
+		},
+		"slow followers": func(leader *host, elapsed time.Duration) {
+			for _, h := range leader.world.hosts {
+				if h != leader {
+					h.pausePeriodically(elapsed, time.Duration(h.ID+8)*10*time.Millisecond, 50*time.Millisecond)
+				}
+			}
+		},
+	} {
+		for seed := *firstSeed; seed < *firstSeed+max(2, *seedCount/15); seed++ {
+			w := newWorld(seed, 3+2*int(seed%2), noDefect)
+			w.commitTransaction(t)
+			require.Zero(t, w.runBusy(30*time.Second, injectFault), "%s, seed=%d", name, seed)
+			require.NoError(t, w.violation)
+		}
+	}
+}
+
+func TestHandoversBecomeRareWhenLeadingMakesEveryNodeSlow(t *testing.T) {
+	t.Parallel()
+	w, _, _ := startSchedule(t, 3, noDefect)
+	pauseLeader := func(leader *host, elapsed time.Duration) {
+		leader.pausePeriodically(elapsed, 100*time.Millisecond, 50*time.Millisecond)
+	}
+	var changeCounts []int
+	for range 4 {
+		changeCounts = append(changeCounts, w.runBusy(2*time.Minute, pauseLeader))
+	}
+	t.Logf("changes of the leader in each two minutes: %v", changeCounts)
+	require.NoError(t, w.violation)
+	require.LessOrEqual(t, changeCounts[0], 8)
+	require.LessOrEqual(t, changeCounts[2]+changeCounts[3], 4)
+}
