@@ -23,6 +23,7 @@ type checkedWrite struct {
 	schema              *table.Schema
 	kind                policy.CheckKind
 	key, oldRow, newRow []byte
+	writeIndex          int
 }
 
 func (checks *finalChecks) reset() {
@@ -31,10 +32,10 @@ func (checks *finalChecks) reset() {
 }
 
 // addWrite takes each write of a body, before it is merged with earlier ones of the same row.
-func (checks *finalChecks) addWrite(change *rowChange) {
+func (checks *finalChecks) addWrite(change *rowChange, writeIndex int) {
 	schema, kind := change.schema, change.getCheckKind()
 	if expr.HasPolicyOperators(kind.GetStored(&schema.Policy).Expression) {
-		checks.writes = append(checks.writes, checkedWrite{schema, kind, change.key, change.oldRow, change.newRow})
+		checks.writes = append(checks.writes, checkedWrite{schema, kind, change.key, change.oldRow, change.newRow, writeIndex})
 	}
 	replacesRow := kind == policy.InsertCheck && schema.Policy.UpdateColumns.Restricted
 	if (replacesRow || schema.Policy.Transaction.Expression != "") && !slices.Contains(checks.tables, schema) {
@@ -53,6 +54,7 @@ func (executor *executor) runFinalChecks() error {
 	checks.runner.Begin(&executor.evaluator, (*subqueryReader)(executor), int64(executor.header.Timestamp), len(executor.changes.rows) > maxLinearChanges)
 	defer checks.runner.End()
 	for i := range checks.writes {
+		executor.progress.index = checks.writes[i].writeIndex
 		if err := executor.checkFinalWrite(&checks.writes[i]); err != nil {
 			return err
 		}

@@ -31,6 +31,6 @@ func (reader *serialReader) Get(id table.ID, key []byte) (state.Row, bool, error
 func (executor *executor) reportStall(timer state.StallTimer) {
 	if stallTime := timer.GetStallTime(); stallTime > 0 && !executor.isSpeculative() {
 		executor.stallTime += stallTime
-		executor.speculator.handleStall(executor.progress)
+		executor.speculator.handleStall(executor.progress, stallTime)
 	}
 }

@@ -21,6 +21,9 @@ const (
 	minSpeculationLead, maxSpeculationLead = 32, 1 << 15
 	// coldTableLifetime is the ledger time after a stall in which the writes to its tables are speculated.
 	coldTableLifetime = time.Second
+	// Stalls up to this share of the time, and up to this burst, cost less than speculation would.
+	toleratedStallShare = 0.02
+	toleratedStallBurst = time.Millisecond
 	// maxTaskWork is the work that one task may use beyond its share of the transaction's allowance.
 	maxTaskWork = 1 << 20
 )
@@ -34,6 +37,8 @@ const (
 type speculator struct {
 	store *state.Store
 	lead  int
+	// toleratedStalls counts nanoseconds.
+	toleratedStalls *rate.Limiter
 
 	mutex sync.Mutex
 	// batches has the prepared batches above finishedHeight, in order.
@@ -72,7 +77,8 @@ type speculatedBatch struct {
 func newSpeculator(store *state.Store) *speculator {
 	return &speculator{
 		store: store, lead: min(max(store.CountCachedLookups(), minSpeculationLead), maxSpeculationLead), finishedHeight: store.Height(),
-		coldTables: map[table.ID]proof.Timestamp{}, budgets: map[proof.PartyID]*rate.Limiter{},
+		toleratedStalls: rate.NewLimiter(rate.Limit(toleratedStallShare*float64(time.Second)), int(toleratedStallBurst)),
+		coldTables:      map[table.ID]proof.Timestamp{}, budgets: map[proof.PartyID]*rate.Limiter{},
 	}
 }
 
@@ -112,9 +118,13 @@ func (speculator *speculator) finishBatch(prepared *Prepared) (isUnused bool) {
 }
 
 // handleStall moves the lead to the executor, which has just waited for the disk.
-func (speculator *speculator) handleStall(stalled progress) {
+func (speculator *speculator) handleStall(stalled progress, stallTime time.Duration) {
+	isTolerated := speculator.toleratedStalls.AllowN(time.Now(), int(stallTime))
 	speculator.mutex.Lock()
 	defer speculator.mutex.Unlock()
+	if isTolerated && !speculator.isActive() {
+		return
+	}
 	speculator.now, speculator.gaps = stalled.prepared.Batch.Header.Timestamp, stalled.gaps.copyReadOnly()
 	switch {
 	case stalled.step != nil:
@@ -124,7 +134,7 @@ func (speculator *speculator) handleStall(stalled progress) {
 		speculator.step.moveExecutor(stalled.index)
 	case stalled.body != nil:
 		for _, access := range stalled.body.Tables {
-			if len(access.Writes) > 0 {
+			if len(access.Writes) > 0 && !isTolerated {
 				speculator.markColdTable(access.ID)
 			}
 		}
@@ -133,6 +143,10 @@ func (speculator *speculator) handleStall(stalled progress) {
 		tasks.moveExecutor(stalled.body.firstTask + stalled.index)
 	}
 	speculator.startWorker()
+}
+
+func (speculator *speculator) isActive() bool {
+	return len(speculator.coldTables) > 0 || speculator.step != nil
 }
 
 func (speculator *speculator) markColdTable(id table.ID) {
@@ -171,7 +185,7 @@ func (speculator *speculator) claimTask() (*taskList, *task) {
 
 // startWorker adds one worker, which adds the next as soon as it has a task. So they number about as many as the disk keeps waiting.
 func (speculator *speculator) startWorker() {
-	if speculator.workerCount < maxSpeculationWorkers && !speculator.isWorkerStarting && (len(speculator.coldTables) > 0 || speculator.step != nil) {
+	if speculator.workerCount < maxSpeculationWorkers && !speculator.isWorkerStarting && speculator.isActive() {
 		speculator.workerCount, speculator.isWorkerStarting = speculator.workerCount+1, true
 		go speculator.runWorker()
 	}

@@ -96,7 +96,7 @@ func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write
 		return effect, err
 	}
 	if schema.HasPolicySections() {
-		executor.finalChecks.addWrite(&change)
+		executor.finalChecks.addWrite(&change, executor.progress.index)
 	}
 	executor.changes.stageChange(schema, key, currentRow, change.newRow, change.columns).table = written
 	return effect, executor.indexUniqueKeys(&change)

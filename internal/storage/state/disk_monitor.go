@@ -14,6 +14,8 @@ const (
 	maxMonitoredReadBytes = 32 << 10
 	// averagedReadCount is the inverse weight of a read in the moving average.
 	averagedReadCount = 32
+	// maxAveragedReadTime keeps one read that waited for a core from making the disk slow.
+	maxAveragedReadTime = 8 * minSlowReadTime
 )
 
 // diskMonitor is a file system that notices slow reads.
@@ -42,7 +44,7 @@ func (file monitoredFile) ReadAt(destination []byte, offset int64) (int, error) 
 	length, err := file.File.ReadAt(destination, offset)
 	if monitor, readTime := file.monitor, time.Since(startTime); len(destination) <= maxMonitoredReadBytes {
 		average := monitor.averageReadTime.Load()
-		monitor.averageReadTime.Store(average + (int64(readTime)-average)/averagedReadCount)
+		monitor.averageReadTime.Store(average + (int64(min(readTime, maxAveragedReadTime))-average)/averagedReadCount)
 		if readTime >= minSlowReadTime {
 			monitor.slowReadCount.Add(1)
 		}
@@ -51,8 +53,10 @@ func (file monitoredFile) ReadAt(destination []byte, offset int64) (int, error) 
 }
 
 // IsDiskSlow reports whether the last reads took so long that the next ones are worth other goroutines.
-func (store *Store) IsDiskSlow() bool {
-	return time.Duration(store.disk.averageReadTime.Load()) >= minSlowReadTime/2
+func (store *Store) IsDiskSlow() bool { return store.disk.isSlow() }
+
+func (monitor *diskMonitor) isSlow() bool {
+	return time.Duration(monitor.averageReadTime.Load()) >= minSlowReadTime/2
 }
 
 // StallTimer tells whether an operation has waited for the disk.
@@ -67,10 +71,10 @@ func (store *Store) StartStallTimer() StallTimer {
 	return StallTimer{time.Now(), &store.disk, store.disk.slowReadCount.Load()}
 }
 
-// GetStallTime returns the time since the start if that is long enough for a slow read, and one has ended meanwhile. Otherwise
-// it returns 0. Neither a wait for a core nor another goroutine's read counts alone.
+// GetStallTime returns the time since the start if that is long enough for a slow read, one has ended meanwhile, and the disk
+// is slow. Otherwise it returns 0. Neither a wait for a core nor another goroutine's read counts alone.
 func (timer StallTimer) GetStallTime() time.Duration {
-	if timer.monitor.slowReadCount.Load() == timer.slowReadCount {
+	if timer.monitor.slowReadCount.Load() == timer.slowReadCount || !timer.monitor.isSlow() {
 		return 0
 	}
 	if elapsed := time.Since(timer.StartTime); elapsed >= minSlowReadTime {
