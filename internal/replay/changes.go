@@ -23,22 +23,17 @@ type rowChange struct {
 // changeSet holds staged changes, one per key.
 type changeSet struct {
 	rows []rowChange
-	// sortedCount rows are in ascending order of table and key, as those of a bulk write mostly are.
-	sortedCount int
-	// ordinals indexes the rows after those once they are more than maxLinearChanges.
-	ordinals map[changeKey]int
+	// ordinals indexes the rows. It is empty while they are few, or in ascending order of table and key, as those of a bulk write mostly are.
+	ordinals   keyMap
+	isUnsorted bool
 }
 
 const maxLinearChanges = 16
 
-type changeKey struct {
-	table table.ID
-	key   string
-}
-
 func (changes *changeSet) reset() {
 	clear(changes.rows)
-	changes.rows, changes.ordinals, changes.sortedCount = changes.rows[:0], nil, 0
+	changes.rows, changes.isUnsorted = changes.rows[:0], false
+	changes.ordinals.reset()
 }
 
 func compareWithChange(id table.ID, key []byte, change *rowChange) int {
@@ -50,20 +45,21 @@ func compareWithChange(id table.ID, key []byte, change *rowChange) int {
 
 // findChange returns the change of a key, or nil. The pointer is valid until the next call of stageChange.
 func (changes *changeSet) findChange(id table.ID, key []byte) *rowChange {
-	if count := changes.sortedCount; count > 0 && compareWithChange(id, key, &changes.rows[count-1]) <= 0 {
-		if i, isFound := sort.Find(count, func(i int) int { return compareWithChange(id, key, &changes.rows[i]) }); isFound {
-			return &changes.rows[i]
+	rows := changes.rows
+	switch {
+	case len(changes.ordinals.items) > 0:
+		if ordinal := changes.ordinals.find(keyScope{uint64(id)}, key); ordinal != nil {
+			return &rows[*ordinal]
 		}
-	}
-	if changes.ordinals != nil {
-		if ordinal, isFound := changes.ordinals[changeKey{id, string(key)}]; isFound {
-			return &changes.rows[ordinal]
+	case len(rows) <= maxLinearChanges:
+		for i := range rows {
+			if rows[i].schema.ID == id && bytes.Equal(rows[i].key, key) {
+				return &rows[i]
+			}
 		}
-		return nil
-	}
-	for i := changes.sortedCount; i < len(changes.rows); i++ {
-		if change := &changes.rows[i]; change.schema.ID == id && bytes.Equal(change.key, key) {
-			return change
+	case id >= rows[0].schema.ID && compareWithChange(id, key, &rows[len(rows)-1]) <= 0:
+		if i, isFound := sort.Find(len(rows), func(i int) int { return compareWithChange(id, key, &rows[i]) }); isFound {
+			return &rows[i]
 		}
 	}
 	return nil
@@ -75,17 +71,13 @@ func (changes *changeSet) stageChange(schema *table.Schema, key, currentRow, new
 		change.newRow, change.columns = newRow, change.columns|columns
 		return change
 	}
-	if count := len(changes.rows); count == changes.sortedCount && (count == 0 || compareWithChange(schema.ID, key, &changes.rows[count-1]) > 0) {
-		changes.sortedCount++
-	}
+	count := len(changes.rows)
+	changes.isUnsorted = changes.isUnsorted || count > 0 && compareWithChange(schema.ID, key, &changes.rows[count-1]) < 0
 	changes.rows = append(changes.rows, rowChange{schema: schema, key: key, oldRow: currentRow, newRow: newRow, columns: columns})
-	if len(changes.rows)-changes.sortedCount > maxLinearChanges {
-		if changes.ordinals == nil {
-			changes.ordinals = make(map[changeKey]int, 4*maxLinearChanges)
-		}
-		for i := changes.sortedCount + len(changes.ordinals); i < len(changes.rows); i++ {
-			changes.ordinals[changeKey{changes.rows[i].schema.ID, string(changes.rows[i].key)}] = i
+	if changes.isUnsorted && count >= maxLinearChanges {
+		for i := len(changes.ordinals.items); i <= count; i++ {
+			changes.ordinals.add(keyScope{uint64(changes.rows[i].schema.ID)}, changes.rows[i].key, i)
 		}
 	}
-	return &changes.rows[len(changes.rows)-1]
+	return &changes.rows[count]
 }

@@ -101,13 +101,6 @@ func (executor *executor) checkParent(change *rowChange, key *table.ForeignKey) 
 	return newAbort(proof.OutcomeForeignKeyParentMissing, key.Name).withRow(change.schema.ID, change.key)
 }
 
-// parentRow identifies a row by its value in a unique index.
-type parentRow struct {
-	table table.ID
-	index table.IndexID
-	value string
-}
-
 // hasParentRow requires that no more changes of the prefix's table will be staged.
 func (executor *executor) hasParentRow(prefix indexPrefix, value []byte) (bool, error) {
 	switch {
@@ -116,15 +109,14 @@ func (executor *executor) hasParentRow(prefix indexPrefix, value []byte) (bool, 
 	case !executor.rules.ChargesParentsOnce():
 		return executor.hasRows(prefix, value, 1)
 	}
-	cache, parent := &executor.prefixes, parentRow{prefix.schema.ID, prefix.index.ID, string(value)}
-	if cache.foundParents[parent] {
+	found, scope := &executor.prefixes.foundParents, keyScope{uint64(prefix.schema.ID), uint64(prefix.index.ID)}
+	if found.find(scope, value) != nil {
 		return true, executor.chargeWork(workPerRead)
 	}
 	isFound, err := executor.hasRows(prefix, value, 1)
-	if cache.foundParents == nil {
-		cache.foundParents = map[parentRow]bool{}
+	if isFound {
+		found.add(scope, value, 0)
 	}
-	cache.foundParents[parent] = isFound
 	return isFound, err
 }
 

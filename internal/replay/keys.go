@@ -2,6 +2,7 @@ package replay
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -61,73 +62,80 @@ func (executor *executor) findGainedPrefix(prefix indexPrefix, row, otherRow []b
 // prefixCache holds, for each index prefix that was queried, the values of the staged rows.
 type prefixCache struct {
 	buffer []byte
-	values [][]byte
-	staged map[indexPrefix]valueCounts
-	// foundParents caches hasParentRow.
-	foundParents map[parentRow]bool
+	staged []stagedValues
+	// ordinals indexes staged once that is longer than maxLinearKeys.
+	ordinals map[indexPrefix]int
+	// foundParents has the rows for which hasParentRow was true, by table, unique index and value.
+	foundParents keyMap
 	stagedRows   map[indexPrefix]stagedRowIndex
 }
 
-// valueCounts is a multiset. counts is nil if values is short enough for a linear search.
-type valueCounts struct {
-	values [][]byte
-	counts map[string]int
+// stagedValues counts the staged rows by their value of prefix.
+type stagedValues struct {
+	prefix indexPrefix
+	counts keyMap
 }
 
-func newValueCounts(values [][]byte) valueCounts {
-	if len(values) <= maxLinearChanges {
-		return valueCounts{values: values}
+func (values *stagedValues) countValue(value []byte) int {
+	if count := values.counts.find(keyScope{}, value); count != nil {
+		return *count
 	}
-	counts := make(map[string]int, len(values))
-	for _, value := range values {
-		counts[string(value)]++
-	}
-	return valueCounts{counts: counts}
+	return 0
 }
 
-func (multiset valueCounts) countValue(sought []byte) int {
-	count := multiset.counts[string(sought)]
-	for _, value := range multiset.values {
-		if bytes.Equal(value, sought) {
-			count++
-		}
+func (values *stagedValues) addValue(value, _ []byte) {
+	if count := values.counts.find(keyScope{}, value); count != nil {
+		*count++
+	} else {
+		values.counts.add(keyScope{}, value, 1)
 	}
-	return count
 }
 
 func (cache *prefixCache) reset() {
-	cache.buffer, cache.values = truncateScratch(cache.buffer), truncateScratch(cache.values)
-	if len(cache.staged) > maxLinearChanges {
-		cache.staged = nil // Clearing a map takes time in proportion to the largest size that it ever had.
+	for i := range cache.staged {
+		cache.staged[i].counts.reset()
 	}
-	if len(cache.foundParents) > maxLinearChanges {
-		cache.foundParents = nil
+	if cache.staged = cache.staged[:0]; cache.ordinals != nil {
+		cache.staged = nil // So many would retain too much memory.
 	}
-	cache.stagedRows = nil
-	clear(cache.staged)
-	clear(cache.foundParents)
+	cache.buffer, cache.ordinals, cache.stagedRows = truncateScratch(cache.buffer), nil, nil
+	cache.foundParents.reset()
 }
 
-func (cache *prefixCache) putValues(prefix indexPrefix, values valueCounts) {
-	if cache.staged == nil {
-		cache.staged = map[indexPrefix]valueCounts{}
+// findValues returns nil if prefix was not queried.
+func (cache *prefixCache) findValues(prefix indexPrefix) *stagedValues {
+	for i := range min(len(cache.staged), maxLinearKeys) {
+		if cache.staged[i].prefix == prefix {
+			return &cache.staged[i]
+		}
 	}
-	cache.staged[prefix] = values
+	if ordinal, isFound := cache.ordinals[prefix]; isFound {
+		return &cache.staged[ordinal]
+	}
+	return nil
+}
+
+// addValues returns empty values, which are valid until the next call.
+func (cache *prefixCache) addValues(prefix indexPrefix) *stagedValues {
+	ordinal := len(cache.staged)
+	cache.staged = slices.Grow(cache.staged, 1)[:ordinal+1]
+	cache.staged[ordinal].prefix = prefix
+	if ordinal == maxLinearKeys {
+		cache.ordinals = map[indexPrefix]int{}
+	}
+	if ordinal >= maxLinearKeys {
+		cache.ordinals[prefix] = ordinal
+	}
+	return &cache.staged[ordinal]
 }
 
 // countStagedPrefixes requires that no more changes of the prefix's table will be staged.
-func (executor *executor) countStagedPrefixes(prefix indexPrefix) (valueCounts, error) {
-	cache := &executor.prefixes
-	if values, isCached := cache.staged[prefix]; isCached {
+func (executor *executor) countStagedPrefixes(prefix indexPrefix) (*stagedValues, error) {
+	if values := executor.prefixes.findValues(prefix); values != nil {
 		return values, nil
 	}
-	start := len(cache.values)
-	if err := executor.forEachStagedPrefix(prefix, func(value, _ []byte) { cache.values = append(cache.values, value) }); err != nil {
-		return valueCounts{}, err
-	}
-	values := newValueCounts(cache.values[start:])
-	cache.putValues(prefix, values)
-	return values, nil
+	values := executor.prefixes.addValues(prefix)
+	return values, executor.forEachStagedPrefix(prefix, values.addValue)
 }
 
 // forEachStagedPrefix calls visit with each staged new row of the prefix's table and its encodePrefix, unless that is nil.

@@ -17,7 +17,7 @@ type uniquePrecheck struct {
 	// work is the work of each change that passed, or else 0.
 	work []uint64
 	// staged was built, and charged for, by the change at stagedOrdinal.
-	staged        valueCounts
+	staged        keyMap
 	stagedOrdinal int
 }
 
@@ -68,8 +68,9 @@ func (precheck *uniquePrecheck) checkIndex(parent *executor, prefix indexPrefix,
 			precheck.work[i] = worker.meter.used - initialWork
 		}
 		if !isStagedBuilt {
-			precheck.staged, isStagedBuilt = worker.prefixes.staged[prefix]
-			precheck.stagedOrdinal = i
+			if values := worker.prefixes.findValues(prefix); values != nil {
+				precheck.staged, precheck.stagedOrdinal, isStagedBuilt = values.counts, i, true
+			}
 		}
 	}
 	if !isStagedBuilt {
@@ -85,10 +86,10 @@ func (executor *executor) checkUniqueOnce(ordinal int, index *table.Index, prech
 	}
 	if ordinal == precheck.stagedOrdinal {
 		prefix := newFullPrefix(change.schema, index)
-		if _, isCached := executor.prefixes.staged[prefix]; isCached { // A foreign key's check has been charged for them.
+		if executor.prefixes.findValues(prefix) != nil { // A foreign key's check has been charged for them.
 			return executor.checkUnique(change, index)
 		}
-		executor.prefixes.putValues(prefix, precheck.staged)
+		executor.prefixes.addValues(prefix).counts = precheck.staged
 	}
 	return executor.chargeWork(int(precheck.work[ordinal]))
 }
