@@ -16,8 +16,18 @@ type rowChange struct {
 	table               *catalog.Table
 	key, oldRow, newRow []byte
 	columns             table.ColumnSet
+	// derived, unless nil, belongs to newRow, which is an insertion.
+	derived *derivedRow
 	// firstEntry and endEntry delimit the change's secondary entries in an entryList.
 	firstEntry, endEntry int
+}
+
+// getDerived returns nil for the copy of a change that a job has given another schema.
+func (change *rowChange) getDerived() *derivedRow {
+	if change.derived == nil || change.derived.schema != change.schema {
+		return nil
+	}
+	return change.derived
 }
 
 // changeSet holds staged changes, one per key.
@@ -68,7 +78,7 @@ func (changes *changeSet) findChange(id table.ID, key []byte) *rowChange {
 // stageChange records a write that replaces currentRow. The slices must stay unchanged until the batch commits.
 func (changes *changeSet) stageChange(schema *table.Schema, key, currentRow, newRow []byte, columns table.ColumnSet) *rowChange {
 	if change := changes.findChange(schema.ID, key); change != nil {
-		change.newRow, change.columns = newRow, change.columns|columns
+		change.newRow, change.columns, change.derived = newRow, change.columns|columns, nil
 		return change
 	}
 	count := len(changes.rows)

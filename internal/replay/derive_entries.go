@@ -20,7 +20,7 @@ func (executor *executor) deriveAllEntries() error {
 		}
 	}
 	isDerived := false
-	if len(changes) >= 2*minRowsPerWorker && executor.canDeriveUnmetered(changes) {
+	if len(changes) >= 2*minRowsPerWorker && changes[len(changes)/2].derived == nil && executor.canDeriveUnmetered(changes) {
 		isDerived = executor.entries.addChangesInParallel(changes, executor.workerCount)
 	}
 	for i := range changes {
@@ -140,7 +140,7 @@ func (executor *executor) deriveEntries(change *rowChange, isDerived bool, charg
 		return nil
 	}
 	for _, row := range [...][]byte{change.oldRow, change.newRow} {
-		if err := executor.chargeCollatedText(change.schema, row); err != nil {
+		if err := executor.chargeCollatedText(change.schema, row, change.getDerived()); err != nil {
 			return err
 		}
 	}
@@ -157,14 +157,18 @@ func (executor *executor) deriveEntries(change *rowChange, isDerived bool, charg
 }
 
 // chargeCollatedText charges for the text of row that the secondary indexes scan. A collation with
-// expansions ignores some characters, so the length of the entries does not bound it.
-func (executor *executor) chargeCollatedText(schema *table.Schema, row []byte) error {
+// expansions ignores some characters, so the length of the entries does not bound it. derived is nil or belongs to row.
+func (executor *executor) chargeCollatedText(schema *table.Schema, row []byte, derived *derivedRow) error {
 	if row == nil || !executor.rules.MetersIndirectCosts() {
 		return nil
 	}
 	var values []table.Value
 	byteCount := 0
 	for i := range schema.Indexes {
+		if derived != nil && len(row) > workPerIndexEntry {
+			byteCount += int(derived.collatedBytes[i])
+			continue
+		}
 		for _, ordinal := range schema.Indexes[i].Ordinals() {
 			// workPerIndexEntry covers a short row.
 			if column := &schema.Columns[ordinal]; !column.Type.Collation.HasExpansions() || len(row)+len(column.Fill.Text()) <= workPerIndexEntry {

@@ -48,6 +48,12 @@ func (list *entryList) addChange(change *rowChange) error {
 	for i := range change.schema.Indexes {
 		index := &change.schema.Indexes[i]
 		first := len(list.entries)
+		if derived := change.getDerived(); derived != nil {
+			entry := derived.entries.GetEntry(i)
+			list.entries = append(list.entries, indexEntry{index: index.ID, start: len(list.buffer), length: uint16(len(entry)), isMoved: true})
+			list.buffer = append(list.buffer, entry...)
+			continue
+		}
 		isKept := change.oldRow != nil && change.newRow != nil && !index.ColumnSet().Intersects(change.columns)
 		if err := list.addEntry(change, index, change.newRow); err != nil {
 			return err

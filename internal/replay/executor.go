@@ -58,6 +58,7 @@ type executor struct {
 	storedBytes uint64
 	// precomputed belongs to the write that is being staged, or is nil.
 	precomputed *precomputedChange
+	derived     *derivedRow // Likewise.
 
 	// retained holds derived keys and rows, which the state writer aliases.
 	retained                   arena
@@ -211,6 +212,9 @@ func (executor *executor) putVersions() error {
 		}
 		executor.storedBytes += uint64(storedBytesPerVersion + len(change.key) + executor.countWrittenBytes(change))
 		write := state.Write{Key: change.key, Data: change.newRow, Position: executor.position, Columns: change.columns, HashesLargeValues: executor.rules.HashesLargeValues()}
+		if change.derived != nil && change.derived.schema == indexingSchema {
+			write.Entries = change.derived.entries
+		}
 		if _, err := executor.writer.Put(id, indexingSchema, write); err != nil {
 			return err
 		}

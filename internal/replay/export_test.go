@@ -10,3 +10,12 @@ func (replayer *Replayer) SpeculateAllWrites(prepared *Prepared) {
 		worker.runTask(replayer.store, list, &list.tasks[i], maxTaskWork)
 	}
 }
+
+// DropDerivedRows makes the executor derive everything itself.
+func (prepared *Prepared) DropDerivedRows() {
+	for _, submission := range prepared.submissions {
+		for _, body := range submission.bodies {
+			clear(body.derivedRows)
+		}
+	}
+}

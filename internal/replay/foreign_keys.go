@@ -91,7 +91,7 @@ func (executor *executor) checkParent(change *rowChange, key *table.ForeignKey) 
 	if err != nil {
 		return err
 	}
-	value, err := executor.findGainedPrefix(childPrefix, change.newRow, change.oldRow)
+	value, err := executor.findAddedPrefix(childPrefix, change)
 	if err != nil || value == nil {
 		return err
 	}

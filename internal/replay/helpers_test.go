@@ -152,7 +152,7 @@ func requireReproducible(t testing.TB, ledger *replaytest.Ledger, seed uint64) {
 	}
 }
 
-// replayBatches applies the batches one by one and after speculation if workerCount is 1, and otherwise in the pipeline.
+// replayBatches applies the batches one by one, after speculation and without derived rows, if workerCount is 1, and otherwise in the pipeline.
 func replayBatches(t testing.TB, ledger *replaytest.Ledger, store *state.Store, workerCount, end int) {
 	t.Helper()
 	replayer, err := replay.New(store, ledger.Genesis, replay.Options{WorkerCount: workerCount, MinOverlapBytes: 1, MinGapScanTime: time.Nanosecond})
@@ -173,6 +173,7 @@ func replayBatches(t testing.TB, ledger *replaytest.Ledger, store *state.Store, 
 		batch, membership, err := readBatch(t.Context(), store.Height()+1)
 		require.NoError(t, err)
 		prepared := replayer.Prepare(batch, membership)
+		prepared.DropDerivedRows()
 		replayer.SpeculateAllWrites(prepared)
 		result, err := replayer.Apply(prepared)
 		require.NoError(t, err)

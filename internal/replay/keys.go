@@ -46,6 +46,26 @@ func (executor *executor) encodePrefix(prefix indexPrefix, row []byte) ([]byte, 
 	return buffer[start:len(buffer):len(buffer)], executor.chargeWork(len(buffer) - start)
 }
 
+// encodeNewPrefix is encodePrefix for the new row of change.
+func (executor *executor) encodeNewPrefix(prefix indexPrefix, change *rowChange) ([]byte, error) {
+	value, collatedBytes := change.getDerived().findPrefix(prefix, change.key)
+	if value == nil {
+		return executor.encodePrefix(prefix, change.newRow)
+	}
+	if err := executor.chargeWork(workPerColumn * prefix.columnCount * len(prefix.schema.Columns)); err != nil {
+		return nil, err
+	}
+	return value, executor.chargeWork(workPerCollatedByte*collatedBytes + len(value))
+}
+
+// findAddedPrefix is findGainedPrefix for the new row of change.
+func (executor *executor) findAddedPrefix(prefix indexPrefix, change *rowChange) ([]byte, error) {
+	if change.oldRow == nil {
+		return executor.encodeNewPrefix(prefix, change)
+	}
+	return executor.findGainedPrefix(prefix, change.newRow, change.oldRow)
+}
+
 // findGainedPrefix returns the prefix that row has, unless otherRow has the same.
 func (executor *executor) findGainedPrefix(prefix indexPrefix, row, otherRow []byte) ([]byte, error) {
 	gained, err := executor.encodePrefix(prefix, row)
@@ -142,7 +162,7 @@ func (executor *executor) countStagedPrefixes(prefix indexPrefix) (*stagedValues
 func (executor *executor) forEachStagedPrefix(prefix indexPrefix, visit func(value, row []byte)) error {
 	for i := range executor.changes.rows {
 		if change := &executor.changes.rows[i]; change.schema.ID == prefix.schema.ID {
-			value, err := executor.encodePrefix(prefix, change.newRow)
+			value, err := executor.encodeNewPrefix(prefix, change)
 			if err != nil {
 				return err
 			}
@@ -217,7 +237,7 @@ func (executor *executor) checkUnique(change *rowChange, index *table.Index) err
 		return nil
 	}
 	prefix := newFullPrefix(change.schema, index)
-	value, err := executor.findGainedPrefix(prefix, change.newRow, change.oldRow)
+	value, err := executor.findAddedPrefix(prefix, change)
 	if err != nil || value == nil {
 		return err
 	}

@@ -23,7 +23,6 @@ type PartyWait struct {
 type rowRequester struct {
 	catalog    *catalog.Catalog
 	prefetcher *state.Prefetcher
-	keyBuffer  []byte
 }
 
 // prefetchRows continues in the background if it must wait for the disk.
@@ -36,9 +35,7 @@ func (replayer *Replayer) prefetchRows(prepared *Prepared) {
 		for j := range submission.bodies {
 			body := &submission.bodies[j]
 			requester.requestIdempotencyKey(&body.idempotencyKey)
-			for k := range body.Tables {
-				requester.requestAccess(&body.Tables[k], body.SnapshotHeight < oldestSnapshot)
-			}
+			requester.requestRows(body, body.SnapshotHeight < oldestSnapshot)
 			for _, command := range body.Commands {
 				if fence, isFence := command.(txbody.FenceIdempotencyKey); isFence && len(fence.Key) <= proof.MaxIdempotencyKeyBytes {
 					requester.requestIdempotencyKey(new(catalog.NewIdempotencyKey(submission.party.ID, fence.Key, prepared.Batch.Header.Rules().ExpiresIdempotencyKeys())))
@@ -101,63 +98,51 @@ func (requester *rowRequester) requestIdempotencyKey(key *catalog.IdempotencyKey
 	requester.requestRow(catalog.GetKeyBucketID(key.Day), key.BucketRowKey, 0)
 }
 
-// requestAccess also requests the reads if they are older than the conflict window, and otherwise the hinted parents.
-func (requester *rowRequester) requestAccess(access *txbody.TableAccess, isOld bool) {
-	accessed := requester.catalog.GetTable(access.ID)
-	if accessed == nil || accessed.Schema.Version != access.SchemaVersion {
-		return
-	}
-	schema := accessed.Schema
-	for _, lookup := range access.Reads {
-		if isOld || lookup.Hint != 0 && len(requester.catalog.ListReferences(access.ID)) > 0 {
-			requester.requestRow(access.ID, lookup.Key, lookup.Hint)
-		}
-	}
-	for i := range access.Writes {
-		write := &access.Writes[i]
-		if write.Key == nil {
+// requestRows requests keys in the order in which the executor uses them. It takes all reads if they are older than the
+// conflict window, and otherwise only the hints for parents.
+func (requester *rowRequester) requestRows(body *preparedBody, isOld bool) {
+	for i := range body.Tables {
+		access := &body.Tables[i]
+		if accessed := requester.catalog.GetTable(access.ID); accessed == nil || accessed.Schema.Version != access.SchemaVersion {
 			continue
 		}
-		requester.requestRow(access.ID, write.Key, write.Hint)
-		if !write.Kind.HasKey() {
-			requester.requestParents(schema, write.Row)
+		for j := range access.Writes {
+			requester.requestRow(access.ID, access.Writes[j].Key, access.Writes[j].Hint)
+		}
+	}
+	derivedRows := body.derivedRows
+	for i := range body.Tables {
+		for j := range body.Tables[i].Writes {
+			if derived := &derivedRows[j]; derived.schema != nil {
+				requester.requestParents(derived, body.Tables[i].Writes[j].Key)
+			}
+		}
+		derivedRows = derivedRows[len(body.Tables[i].Writes):]
+	}
+	for i := range body.Tables {
+		access := &body.Tables[i]
+		for _, lookup := range access.Reads {
+			if isOld && requester.catalog.GetTable(access.ID) != nil || lookup.Hint != 0 && len(requester.catalog.ListReferences(access.ID)) > 0 {
+				requester.requestRow(access.ID, lookup.Key, lookup.Hint)
+			}
 		}
 	}
 }
 
-// requestParents requests the parents of a new row. It is not metered, so it limits its passes over the row, and its lookups by the row's length.
-func (requester *rowRequester) requestParents(child *table.Schema, validRow []byte) {
-	const maxColumnCount, rowBytesPerColumn = 16, 4
-	remainingCount := min(maxColumnCount, len(validRow)/rowBytesPerColumn)
-	for i := range child.ForeignKeys {
-		remainingCount -= len(child.ForeignKeys[i].Columns)
-		if remainingCount < 0 {
-			return
+// requestParents takes the parents that a new row names by their primary key. This is not metered, so it takes at most one per index.
+func (requester *rowRequester) requestParents(derived *derivedRow, primaryKey []byte) {
+	child := derived.schema
+	for i := range min(len(child.ForeignKeys), 1+len(child.Indexes)) {
+		key := &child.ForeignKeys[i]
+		if parent := requester.catalog.GetSchema(key.ParentTable); parent != nil && slices.Equal(key.ParentColumns, parent.PrimaryKey) {
+			prefix := findIndexPrefix(child, key.Columns, false)
+			value, _ := derived.findPrefix(prefix, primaryKey)
+			if prefix.index != nil && prefix.index.ID == table.PrimaryIndex {
+				value, _, _ = table.SplitKey(primaryKey, prefix.columnCount) // The key is valid.
+			}
+			requester.requestRow(key.ParentTable, value, 0)
 		}
-		requester.requestParent(child, &child.ForeignKeys[i], validRow)
 	}
-}
-
-// decodeShortValue refuses NULL, which exempts a row from its keys, and a value that is expensive to encode.
-func decodeShortValue(schema *table.Schema, row []byte, ordinal int) (_ table.Value, isShort bool) {
-	const maxTextLength = 256
-	value, err := schema.DecodeValue(row, ordinal)
-	return value, err == nil && !value.IsNull() && len(value.Text()) <= maxTextLength
-}
-
-func (requester *rowRequester) requestParent(child *table.Schema, key *table.ForeignKey, row []byte) {
-	if parent := requester.catalog.GetSchema(key.ParentTable); parent == nil || !slices.Equal(key.ParentColumns, parent.PrimaryKey) {
-		return
-	}
-	requester.keyBuffer = requester.keyBuffer[:0]
-	for _, id := range key.Columns {
-		value, isShort := decodeShortValue(child, row, child.GetOrdinal(id))
-		if !isShort {
-			return
-		}
-		requester.keyBuffer = child.GetColumn(id).Type.AppendKeyValue(requester.keyBuffer, value)
-	}
-	requester.requestRow(key.ParentTable, requester.keyBuffer, 0)
 }
 
 func (requester *rowRequester) requestRow(id table.ID, key []byte, hint txbody.Hint) {

@@ -56,6 +56,8 @@ type preparedBody struct {
 	// rejection is set if the body is malformed or exceeds a limit. Body is then empty.
 	rejection      error
 	idempotencyKey catalog.IdempotencyKey
+	// derivedRows has an element for each write.
+	derivedRows []derivedRow
 	// firstTask is the index of the first write in the batch's taskList, if there is one.
 	firstTask int
 }
@@ -115,6 +117,7 @@ func (replayer *Replayer) releaseBodies(prepared *Prepared) {
 		decoder.Reset()
 		decoder.submissions.Reset()
 		decoder.bodies.Reset()
+		decoder.derivedRows.Reset()
 		replayer.decoderPool.Put(decoder)
 	}
 	prepared.submissions, prepared.decoders, prepared.prefetcher = nil, nil, nil
@@ -130,7 +133,7 @@ func (prepared *Prepared) prepareGroup(start, end int, decoder *bodyDecoder, wor
 			if key := submission.Transactions[j].IdempotencyKey; len(key) > 0 {
 				submission.bodies[j].idempotencyKey = catalog.NewIdempotencyKey(submission.party.ID, key, decoder.Rules.ExpiresIdempotencyKeys())
 			}
-			decoder.resolveBody(&submission.bodies[j].Body, prepared.assumedCatalog, workerCount)
+			decoder.resolveBody(&submission.bodies[j], prepared.assumedCatalog, workerCount)
 		}
 	}
 }

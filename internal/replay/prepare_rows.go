@@ -1,11 +1,11 @@
 package replay
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -16,39 +16,47 @@ func computeChunkLength(rowCount, workerCount int) int {
 	return max(minRowsPerWorker, 1+rowCount/workerCount)
 }
 
-// rowResolver validates inserted rows and derives their primary keys before the serial stage. It assumes
+// rowResolver validates inserted rows and derives their keys before the serial stage. It assumes
 // a catalog, and execution uses its results only under that same catalog.
 type rowResolver struct {
-	keys      arena
-	values    []table.Value
-	keyBuffer []byte
+	keys                   arena
+	derivedRows            txbody.Slab[derivedRow]
+	values                 []table.Value
+	keyBuffer, entryBuffer []byte
 }
 
-// resolveBody sets the Key of valid rows, which have none in their encoding. This is not metered, so it
+// resolveBody sets the Key of valid rows, which have none in their encoding, and body.derivedRows. This is not metered, so it
 // stops at the first invalid row, at which the transaction aborts.
-func (resolver *rowResolver) resolveBody(body *txbody.Body, assumed *catalog.Catalog, workerCount int) {
+func (resolver *rowResolver) resolveBody(body *preparedBody, assumed *catalog.Catalog, workerCount int) {
+	_, writeCount := body.CountOperations()
+	body.derivedRows = resolver.derivedRows.Allocate(writeCount)
+	remaining := body.derivedRows
 	for i := range body.Tables {
 		access := &body.Tables[i]
-		written := assumed.GetTable(access.ID)
+		written, derived := assumed.GetTable(access.ID), remaining
+		remaining = remaining[len(access.Writes):]
 		switch {
 		case written == nil || written.Schema.Version != access.SchemaVersion:
 		case workerCount == 1 || len(access.Writes) < 2*minRowsPerWorker:
-			if !resolver.resolveWrites(written.Schema, access.Writes) {
+			if !resolver.resolveWrites(written.Schema, access.Writes, derived) {
 				return
 			}
 		default:
 			var workers sync.WaitGroup
-			for writes := range slices.Chunk(access.Writes, computeChunkLength(len(access.Writes), workerCount)) {
-				workers.Go(func() { new(rowResolver).resolveWrites(written.Schema, writes) })
+			for start, length := 0, computeChunkLength(len(access.Writes), workerCount); start < len(access.Writes); start += length {
+				workers.Go(func() {
+					new(rowResolver).resolveWrites(written.Schema, access.Writes[start:min(start+length, len(access.Writes))], derived[start:])
+				})
 			}
 			workers.Wait()
 		}
 	}
 }
 
-func (resolver *rowResolver) resolveWrites(schema *table.Schema, writes []txbody.Write) (isValid bool) {
-	// A collation can expand text. The limit keeps the memory of waiting batches proportional to their size.
-	const maxKeyBytesPerRowByte = 4
+// A collation can expand text. This limit keeps the memory of waiting batches proportional to their size.
+const maxKeyBytesPerRowByte = 4
+
+func (resolver *rowResolver) resolveWrites(schema *table.Schema, writes []txbody.Write, derived []derivedRow) (isValid bool) {
 	values := resizeValues(&resolver.values, schema)
 	for i := range writes {
 		write := &writes[i]
@@ -61,9 +69,71 @@ func (resolver *rowResolver) resolveWrites(schema *table.Schema, writes []txbody
 		resolver.keyBuffer = schema.AppendPrimaryKey(resolver.keyBuffer[:0], values)
 		if len(resolver.keyBuffer) <= maxKeyBytesPerRowByte*len(write.Row) {
 			write.Key = resolver.keys.copyBytes(resolver.keyBuffer)
+			resolver.deriveRow(&derived[i], schema, write, values)
 		}
 	}
 	return true
+}
+
+// maxDerivedColumns bounds the columns of all secondary indexes of a derivedRow.
+const maxDerivedColumns = 16
+
+// derivedRow has what the serial stage and the commit would derive from an inserted row, each by parsing it again. It affects no
+// result. schema is nil if it has nothing.
+type derivedRow struct {
+	schema  *table.Schema
+	entries state.RowEntries
+	// collatedBytes has, for each index, the text of its columns whose collation has expansions.
+	collatedBytes [maxDerivedColumns]uint16
+	// nullIndexes has a bit for each index with a NULL.
+	nullIndexes uint16
+}
+
+// deriveRow leaves out the rows whose entries could be expensive or too long.
+func (resolver *rowResolver) deriveRow(target *derivedRow, schema *table.Schema, write *txbody.Write, values []table.Value) {
+	if len(schema.Indexes) == 0 && len(schema.ForeignKeys) == 0 || len(schema.Indexes) > maxDerivedColumns {
+		return
+	}
+	derived, columnCount, inputBytes := derivedRow{schema: schema}, 0, 0
+	for position := range schema.Indexes {
+		inputBytes += len(write.Key)
+		for _, ordinal := range schema.Indexes[position].Ordinals() {
+			value := &values[ordinal]
+			columnCount, inputBytes = columnCount+1, inputBytes+len(value.Text())
+			if value.IsNull() {
+				derived.nullIndexes |= 1 << position
+			} else if schema.Columns[ordinal].Type.Collation.HasExpansions() {
+				derived.collatedBytes[position] += uint16(len(value.Text()))
+			}
+		}
+	}
+	maxBytes := min(table.MaxKeyLength, maxKeyBytesPerRowByte*len(write.Row)+typicalEntryBytes)
+	if columnCount > maxDerivedColumns || inputBytes > maxBytes {
+		return
+	}
+	if resolver.entryBuffer = state.BuildRowEntries(resolver.entryBuffer, schema, write.Key, values); len(resolver.entryBuffer) <= maxBytes {
+		derived.entries = resolver.keys.copyBytes(resolver.entryBuffer)
+		*target = derived
+	}
+}
+
+// findPrefix returns the value of encodePrefix and the length of the text that it would collate, or nil if those are not known.
+func (derived *derivedRow) findPrefix(prefix indexPrefix, primaryKey []byte) (value []byte, collatedBytes int) {
+	if derived == nil || derived.schema != prefix.schema {
+		return nil, 0
+	}
+	for position := range prefix.schema.Indexes {
+		if &prefix.schema.Indexes[position] != prefix.index || derived.nullIndexes&(1<<position) != 0 {
+			continue
+		}
+		entry := derived.entries.GetEntry(position)
+		if length := len(entry) - len(primaryKey); prefix.columnCount == len(prefix.index.Columns) {
+			return entry[:length:length], int(derived.collatedBytes[position])
+		} else if derived.collatedBytes[position] == 0 {
+			value, _, _ = table.SplitKey(entry, prefix.columnCount) // The entry is valid.
+		}
+	}
+	return value, 0
 }
 
 // hasKey reports whether write.Key is the write's primary key, and its row, if it has a whole one, is valid.

@@ -116,7 +116,7 @@ func (executor *executor) runTask(store *state.Store, list *taskList, claimed *t
 		}
 	} else if access := claimed.access; !hasSchemaChanged(executor.catalog.GetTable(access.ID), access, claimed.snapshotHeight) {
 		accesses := [...]txbody.TableAccess{{ID: access.ID, SchemaVersion: access.SchemaVersion, Writes: access.Writes[claimed.index:][:1]}}
-		_, _ = executor.stageWrites(&txbody.Body{SnapshotHeight: claimed.snapshotHeight, Tables: accesses[:]})
+		_, _ = executor.stageWrites(&txbody.Body{SnapshotHeight: claimed.snapshotHeight, Tables: accesses[:]}, nil)
 	}
 	executor.discardChanges()
 	return executor.meter.used

@@ -9,8 +9,8 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// stageWrites stages the writes of a body, and then checks the constraints that span rows.
-func (executor *executor) stageWrites(body *txbody.Body) (affectedRows uint64, err error) {
+// stageWrites stages the writes of a body, and then checks the constraints that span rows. derivedRows is nil, or has an element for each write.
+func (executor *executor) stageWrites(body *txbody.Body, derivedRows []derivedRow) (affectedRows uint64, err error) {
 	_, writeCount := body.CountOperations()
 	executor.changes.rows = slices.Grow(executor.changes.rows, writeCount)
 	for i := range body.Tables {
@@ -19,8 +19,11 @@ func (executor *executor) stageWrites(body *txbody.Body) (affectedRows uint64, e
 		bulk := executor.newPrecomputer(written, access.Writes, writeCount)
 		for j := range access.Writes {
 			executor.precomputed = bulk.findChange(executor, j)
+			if derivedRows != nil && derivedRows[executor.progress.index].schema == written.Schema {
+				executor.derived = &derivedRows[executor.progress.index]
+			}
 			count, err := executor.stageOperation(written, &access.Writes[j], body)
-			executor.evaluator.LookupValues, executor.precomputed = executor.evaluator.LookupValues[:0], nil
+			executor.evaluator.LookupValues, executor.precomputed, executor.derived = executor.evaluator.LookupValues[:0], nil, nil
 			if err != nil {
 				return 0, err
 			}
@@ -98,7 +101,10 @@ func (executor *executor) stageWrite(written *catalog.Table, write *txbody.Write
 	if schema.HasPolicySections() {
 		executor.finalChecks.addWrite(&change, executor.progress.index)
 	}
-	executor.changes.stageChange(schema, key, currentRow, change.newRow, change.columns).table = written
+	staged := executor.changes.stageChange(schema, key, currentRow, change.newRow, change.columns)
+	if staged.table = written; effect == txbody.EffectInserted && staged.oldRow == nil {
+		staged.derived = executor.derived
+	}
 	return effect, executor.indexUniqueKeys(&change)
 }
 

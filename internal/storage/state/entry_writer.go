@@ -85,7 +85,9 @@ func (writer *entryWriter) putSecondaryEntries(writes []queuedWrite, shard, shar
 			if shardCount > 1 && int(index.ID)%shardCount != shard || write.isBackfill() && index.ID != write.backfilledIndex {
 				continue
 			}
-			if err := writer.updateSecondaryIndex(write, index); err != nil {
+			if write.newEntries != nil && write.oldRow == nil {
+				writer.putSecondaryEntry(index, write.newEntries.GetEntry(position), len(write.version.Key), overlay.Entry{Version: uint64(write.version.Index), IsNew: true})
+			} else if err := writer.updateSecondaryIndex(write, index); err != nil {
 				return fmt.Errorf("index=%d key=%x: %w", index.ID, write.version.Key, err)
 			}
 		}

@@ -24,15 +24,29 @@ func (pending *pendingKeys) reset() {
 	pending.schema, pending.isIncomplete, pending.unhashedRows = nil, false, nil
 }
 
-func (pending *pendingKeys) addRow(target *tableStore, schema *table.Schema, row []byte) {
+func (pending *pendingKeys) addRow(target *tableStore, schema *table.Schema, write *Write) {
 	const maxEagerHashCount = 4096
 	pending.isIncomplete = pending.isIncomplete || pending.schema != nil && pending.schema != schema
 	pending.schema = schema
-	if len(pending.hashes) < maxEagerHashCount {
-		pending.hashRow(target, row)
-	} else {
-		pending.unhashedRows = append(pending.unhashedRows, row)
+	switch {
+	case len(pending.hashes) >= maxEagerHashCount:
+		pending.unhashedRows = append(pending.unhashedRows, write.Data)
+	case write.Entries == nil:
+		pending.hashRow(target, write.Data)
+	default:
+		for position := range schema.Indexes {
+			if index, entry := &schema.Indexes[position], write.Entries.GetEntry(position); index.Unique {
+				pending.addHash(target.hashUniqueKey(index, entry[:len(entry)-len(write.Key)]))
+			}
+		}
 	}
+}
+
+func (pending *pendingKeys) addHash(hash uint64) {
+	if pending.hashes == nil {
+		pending.hashes = map[uint64]struct{}{}
+	}
+	pending.hashes[hash] = struct{}{}
 }
 
 func (pending *pendingKeys) hashRemainingRows(target *tableStore) {
@@ -56,10 +70,8 @@ func (pending *pendingKeys) hashRow(target *tableStore, row []byte) {
 		if err != nil {
 			pending.isIncomplete = true // Commit reports the error.
 		}
-		if pending.hashes == nil {
-			pending.hashes = map[uint64]struct{}{}
-		}
-		pending.keyBuffer, pending.hashes[target.hashUniqueKey(index, key)] = key, struct{}{}
+		pending.keyBuffer = key
+		pending.addHash(target.hashUniqueKey(index, key))
 	}
 }
 

@@ -30,6 +30,8 @@ type Write struct {
 	Columns table.ColumnSet
 	// HashesLargeValues gives the version its ValueHashes.
 	HashesLargeValues bool
+	// Entries, unless nil, are those of Data in the schema that Put receives.
+	Entries RowEntries
 }
 
 // Writer applies one batch. It is not safe for concurrent use, and ends with Commit or Abort.
@@ -122,10 +124,11 @@ func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof
 	}
 	batch := writer.buffers.useTable(target)
 	if schema != nil && write.Data != nil {
-		batch.uniqueKeys.addRow(target, schema, write.Data)
+		batch.uniqueKeys.addRow(target, schema, &write)
 	}
 	queued := batch.addWrite()
 	queued.schema, queued.oldRow, queued.keyHash = schema, slot.row.Data, slot.hash
+	queued.newEntries = write.Entries
 	version := &queued.version
 	version.Index, version.Height, version.Position = target.nextIndex, writer.height, write.Position
 	version.Key, version.Row, version.Columns, version.IsTombstone = write.Key, write.Data, write.Columns, write.Data == nil
