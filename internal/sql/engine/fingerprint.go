@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"crypto/sha256"
+	"hash"
 	"maps"
 	"slices"
 	"strings"
@@ -18,6 +19,41 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
+// maxFingerprintBufferSize is the size above which a fingerprint's input is hashed in parts, and its tokens are not cached.
+const maxFingerprintBufferSize = 4 << 10
+
+// fingerprintWriter hashes its input in one call if that is short.
+type fingerprintWriter struct {
+	buffer []byte
+	// digest is nil until the buffer has been flushed.
+	digest hash.Hash
+}
+
+func (writer *fingerprintWriter) addValue(value table.Value) {
+	if writer.buffer = value.AppendEncoding(writer.buffer); len(writer.buffer) > maxFingerprintBufferSize {
+		if writer.digest == nil {
+			writer.digest = sha256.New()
+		}
+		writer.digest.Write(writer.buffer)
+		writer.buffer = writer.buffer[:0]
+	}
+}
+
+func (writer *fingerprintWriter) finish() requestrecord.Fingerprint {
+	if writer.digest == nil {
+		sum := sha256.Sum256(writer.buffer)
+		return requestrecord.Fingerprint(sum[:])
+	}
+	writer.digest.Write(writer.buffer)
+	return requestrecord.Fingerprint(writer.digest.Sum(nil))
+}
+
+// encodedTokens is the end of the fingerprint's input for a statement whose tokens refer to no value of the session.
+type encodedTokens struct {
+	options  parse.Options
+	encoding []byte
+}
+
 // computeFingerprint covers the default database, the statement's tokens, its parameters, the session's values that it depends on,
 // and file, which is that of LOAD DATA. Comments are left out, because tracing libraries vary them between attempts.
 func (execution *execution) computeFingerprint(cached *statement, file []byte) requestrecord.Fingerprint {
@@ -28,39 +64,48 @@ func (execution *execution) computeFingerprint(cached *statement, file []byte) r
 			text, arguments = string(scanned.Text), scanned
 		}
 	}
-	digest, buffer := sha256.New(), make([]byte, 0, 128)
-	addValue := func(value table.Value) {
-		buffer = value.AppendEncoding(buffer[:0])
-		digest.Write(buffer)
-	}
-	digest.Write(canon.AppendCount(canon.AppendString(buffer, cached.database), len(arguments.Parameters)+len(arguments.RepeatedParameters)))
+	writer := fingerprintWriter{buffer: canon.AppendCount(canon.AppendString(execution.scratch[:0], cached.database), len(arguments.Parameters)+len(arguments.RepeatedParameters))}
 	for _, parameters := range [...][]scalar.Parameter{arguments.Parameters, arguments.RepeatedParameters} {
 		for _, parameter := range parameters {
-			addValue(parameter.Value)
-			digest.Write(append(buffer[:0], byte(parameter.Form)))
+			writer.addValue(parameter.Value)
+			writer.buffer = append(writer.buffer, byte(parameter.Form))
 		}
 	}
-	digest.Write(canon.AppendCount(buffer[:0], arguments.RepeatedRowCount))
-	addValue(table.NewBytes(file))
-	addValue(session.identifyTimeZone())
+	writer.buffer = canon.AppendCount(writer.buffer, arguments.RepeatedRowCount)
+	writer.addValue(table.NewBytes(file))
+	writer.addValue(session.timeZoneIdentity)
 	for _, isSet := range [...]bool{session.parserOptions.AnsiQuotes, session.parserOptions.PipesAsConcat, session.keepsZeroAutoIncrement} {
-		digest.Write(canon.AppendBool(buffer[:0], isSet))
+		writer.buffer = canon.AppendBool(writer.buffer, isSet)
 	}
+	isOwnText, start := arguments == &execution.template, len(writer.buffer)
+	if tokens := cached.tokens.Load(); isOwnText && tokens != nil && tokens.options == session.parserOptions {
+		writer.buffer = append(writer.buffer, tokens.encoding...)
+	} else if readsSession := session.addTokens(&writer, text, cached.parsed.Tree); isOwnText && !readsSession && writer.digest == nil {
+		cached.tokens.Store(&encodedTokens{session.parserOptions, slices.Clone(writer.buffer[start:])})
+	}
+	execution.scratch = writer.buffer
+	return writer.finish()
+}
+
+// addTokens adds the tokens of text, whose syntax tree is tree, and the values of the session that they refer to.
+func (session *Session) addTokens(writer *fingerprintWriter, text string, tree ast.Statement) (readsSession bool) {
 	var functionName, previous string
 	hasVariable := false
 	for token := range parse.SplitTokens(text, session.parserOptions) {
-		addValue(table.NewString(token))
+		writer.addValue(table.NewString(token))
 		if previous == "(" && token == ")" {
-			addValue(session.getResultOfFunction(functionName))
+			result := session.getResultOfFunction(functionName)
+			writer.addValue(result)
+			readsSession = readsSession || !result.IsNull()
 		}
 		functionName, previous, hasVariable = previous, token, hasVariable || strings.HasPrefix(token, "@")
 	}
 	if hasVariable {
-		for _, name := range listInputVariables(cached.parsed.Tree) {
-			addValue(session.getInputVariable(name))
+		for _, name := range listInputVariables(tree) {
+			writer.addValue(session.getInputVariable(name))
 		}
 	}
-	return requestrecord.Fingerprint(digest.Sum(buffer[:0]))
+	return readsSession || hasVariable
 }
 
 // computeRefusalFingerprint identifies the first statement of text, which was refused before it ran and may not have been parsed.
@@ -78,8 +123,8 @@ func (session *Session) computeRefusalFingerprint(text string) requestrecord.Fin
 }
 
 // identifyTimeZone returns the offset of a fixed zone, which has several names, and the name of any other.
-func (session *Session) identifyTimeZone() table.Value {
-	zone := cmp.Or(session.timeZone, time.UTC)
+func identifyTimeZone(zone *time.Location) table.Value {
+	zone = cmp.Or(zone, time.UTC)
 	if hasTransitions(zone) {
 		return table.NewString(zone.String())
 	}

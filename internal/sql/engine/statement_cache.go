@@ -49,6 +49,8 @@ type statement struct {
 	err    error
 	// plans has the newest first.
 	plans atomic.Pointer[[]*statementPlan]
+	// tokens is set by the first fingerprint.
+	tokens atomic.Pointer[encodedTokens]
 	// isCached and viewSize, the sum over plans, are guarded by the cache's mutex.
 	isCached bool
 	viewSize int

@@ -31,6 +31,7 @@ type settings struct {
 	parserOptions                           parse.Options
 	labelField                              wire.LabelField
 	timeZone                                *time.Location
+	timeZoneIdentity                        table.Value
 	queryTimeout                            time.Duration
 	groupConcatMaxLength, maxRecursionDepth int
 }
@@ -185,7 +186,7 @@ func (session *Session) applyVariable(name string, value table.Value) (_ table.V
 	case variable.TimeZone:
 		zone, err := scalar.LoadTimeZone(text)
 		session.timeZone = cmp.Or(zone, session.timeZone)
-		session.hasZoneTransitions = hasTransitions(session.timeZone)
+		session.hasZoneTransitions, session.timeZoneIdentity = hasTransitions(session.timeZone), identifyTimeZone(session.timeZone)
 		return value, err
 	case variable.CollationConnection:
 		err = session.applyCollation("", text)
