@@ -50,9 +50,11 @@ func (result *Result) ApplyCommittedCount(affectedCount uint64) {
 	}
 }
 
+const oneRowInfo = "Rows matched: 1  Changed: 1  Warnings: 0"
+
 func formatUpdateInfo(matchedCount, changedCount uint64, warningCount int) string {
 	if matchedCount == 1 && changedCount == 1 && warningCount == 0 {
-		return "Rows matched: 1  Changed: 1  Warnings: 0"
+		return oneRowInfo
 	}
 	return fmt.Sprintf("Rows matched: %d  Changed: %d  Warnings: %d", matchedCount, changedCount, warningCount)
 }

@@ -17,7 +17,19 @@ func (result *Result) AppendEncoding(buffer []byte) []byte {
 	for _, number := range [...]uint64{result.AffectedRows, result.LastInsertID, result.GeneratedID} {
 		buffer = canon.AppendUvarint(buffer, number)
 	}
-	return canon.AppendString(canon.AppendBool(canon.AppendBool(buffer, result.isDeferred), result.isUpdate), infoEncoder.Replace(result.Info))
+	return canon.AppendString(canon.AppendBool(canon.AppendBool(buffer, result.isDeferred), result.isUpdate), encodeInfo(result.Info))
+}
+
+var encodedOneRowInfo = infoEncoder.Replace(oneRowInfo)
+
+func encodeInfo(info string) string {
+	switch info {
+	case "":
+		return ""
+	case oneRowInfo:
+		return encodedOneRowInfo
+	}
+	return infoEncoder.Replace(info)
 }
 
 // ReadResult is the inverse of Result.AppendEncoding.

@@ -119,6 +119,10 @@ func (session *Session) checkRecordSpace() error {
 
 func (session *Session) addRequestStatement(added requestrecord.Statement) {
 	request := &session.request
+	if request.statements == nil {
+		const typicalStatementCount = 4
+		request.statements = make([]requestrecord.Statement, 0, typicalStatementCount)
+	}
 	request.key, request.statements = session.idempotency.key, append(request.statements, added)
 	request.statementBytes += added.ComputeEncodedSize()
 }
@@ -178,7 +182,7 @@ func (session *Session) encryptRequest() []byte {
 	} else if request.hasUnrecordedStatement {
 		record.MarkIncomplete(errLateKey.Code)
 	}
-	return session.engine.requestCipher.Encrypt(key, &record)
+	return session.engine.requestCipher.Encrypt(session.transaction.Rules(), session.engine.node.Store().Height(), key, &record)
 }
 
 // commitRequest commits the open transaction, or reports the earlier commit that it repeats.
