@@ -84,17 +84,25 @@ func (key *IdempotencyKey) ReadRecord(get Getter) (IdempotencyRecord, error) {
 
 // LookUpIdempotencyKey returns the position of the transaction of party that committed with text, unless that has expired.
 func LookUpIdempotencyKey(get Getter, party proof.PartyID, text []byte) (proof.Position, bool, error) {
+	return LookUpIdempotencyKeyAt(get, func() (proof.Timestamp, error) { return ReadTransactionTime(get) }, party, text)
+}
+
+// LookUpIdempotencyKeyAt is LookUpIdempotencyKey for a caller that caches the result of ReadTransactionTime.
+func LookUpIdempotencyKeyAt(get Getter, readTime func() (proof.Timestamp, error), party proof.PartyID, text []byte) (proof.Position, bool, error) {
 	key := NewIdempotencyKey(party, text, true)
 	if key.IsExpiring() {
-		// Every batch with a transaction stores its time in Usage.
-		usage, _, err := readRow(get, Usage, table.NewUint(0))
-		if err != nil {
+		if now, err := readTime(); err != nil {
 			return 0, false, err
-		}
-		if key.Day.HasExpiredAt(proof.Timestamp(usage[1].Uint())) {
+		} else if key.Day.HasExpiredAt(now) {
 			key.BucketRowKey = nil
 		}
 	}
 	record, err := key.ReadRecord(get)
 	return record.Position, record.Position != 0, err
+}
+
+// ReadTransactionTime returns the time of the last batch with a transaction.
+func ReadTransactionTime(get Getter) (proof.Timestamp, error) {
+	usage, _, err := readRow(get, Usage, table.NewUint(0))
+	return proof.Timestamp(usage[1].Uint()), err
 }

@@ -110,7 +110,8 @@ type Engine struct {
 	accounts   *accountStore
 	locks      *namedlock.Store
 	// requestCipher encrypts the records from which repetitions are answered.
-	requestCipher requestrecord.Cipher
+	requestCipher   requestrecord.Cipher
+	transactionTime transactionTimeCache
 	// statementMemory bounds the buffers of all statements, and transactionMemory the rows of all transactions.
 	statementMemory, transactionMemory memorybudget.Pool
 	// variableMemory bounds the user variables and named statements of all sessions.

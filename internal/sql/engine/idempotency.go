@@ -29,7 +29,9 @@ type idempotencyState struct {
 	// nextHeight replaces height once the client has to wait for a reply. Until then the write may have been
 	// sent together with the SET, any time after the connection's previous reply.
 	nextHeight proof.Height
-	suspension keySuspension
+	// uncommittedHeight, unless 0, is one at which key had not committed.
+	uncommittedHeight proof.Height
+	suspension        keySuspension
 	// endsWithTransaction is set for the key of a hint, which no later transaction inherits.
 	endsWithTransaction bool
 	// omittedErrorCode, unless 0, is the error of a write statement that the request record omits, and that may succeed in another attempt.

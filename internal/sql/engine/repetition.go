@@ -3,6 +3,7 @@ package engine
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -14,8 +15,10 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // earlierCommit is the transaction that committed under an idempotency key, and the progress of its repetition.
@@ -47,7 +50,14 @@ func (session *Session) findEarlierCommit(key string) (*earlierCommit, error) {
 func (session *Session) loadEarlierCommit(key string) (*earlierCommit, error) {
 	node := session.engine.node
 	snapshot := node.Store().Snapshot()
-	position, isCommitted, err := catalog.LookUpIdempotencyKey(snapshot.GetData, node.Party(), []byte(key))
+	if known := session.idempotency.uncommittedHeight; known != 0 && known == snapshot.Height() && key == session.idempotency.key {
+		return nil, nil
+	}
+	readTime := func() (proof.Timestamp, error) { return session.engine.transactionTime.readAt(snapshot) }
+	position, isCommitted, err := catalog.LookUpIdempotencyKeyAt(snapshot.GetData, readTime, node.Party(), table.NewString(key).Bytes())
+	if !isCommitted && err == nil && key == session.idempotency.key {
+		session.idempotency.uncommittedHeight = snapshot.Height()
+	}
 	if !isCommitted || err != nil {
 		return nil, err
 	}
@@ -60,6 +70,27 @@ func (session *Session) loadEarlierCommit(key string) (*earlierCommit, error) {
 		return nil, err
 	}
 	return earlier, nil
+}
+
+// transactionTimeCache holds the result of catalog.ReadTransactionTime for one height. It is safe for concurrent use.
+type transactionTimeCache struct {
+	entry atomic.Pointer[transactionTime]
+}
+
+type transactionTime struct {
+	height proof.Height
+	time   proof.Timestamp
+}
+
+func (cache *transactionTimeCache) readAt(snapshot *state.Snapshot) (proof.Timestamp, error) {
+	if entry := cache.entry.Load(); entry != nil && entry.height == snapshot.Height() {
+		return entry.time, nil
+	}
+	now, err := catalog.ReadTransactionTime(snapshot.GetData)
+	if err == nil {
+		cache.entry.Store(&transactionTime{snapshot.Height(), now})
+	}
+	return now, err
 }
 
 // readEarlierCommit sets the fields that come from the ledger.
