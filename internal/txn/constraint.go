@@ -99,8 +99,13 @@ func (transaction *Transaction) EvaluateChecks(schema *table.Schema, values []ta
 }
 
 func (transaction *Transaction) checkUniqueKey(write *bufferedWrite, index *table.Index, key []byte) error {
-	schema := write.table.schema
-	iterator := transaction.openIterator(write.table, schema, index.ID, key, table.AppendPrefixEnd(key), false)
+	schema, end := write.table.schema, table.AppendPrefixEnd(key)
+	if len(write.table.writes) == 0 && transaction.snapshot.ExcludesUniqueKey(schema.ID, index, key) {
+		end = bytes.Clone(end)
+		write.uniqueChecks = append(write.uniqueChecks, &rangeRead{Range: txbody.Range{Index: index.ID, Lower: slices.Clip(end[:len(key)]), Upper: end}})
+		return nil
+	}
+	iterator := transaction.openIterator(write.table, schema, index.ID, key, end, false)
 	defer iterator.Close()
 	for iterator.Next() {
 		if existingKey := iterator.Key(); !bytes.Equal(existingKey, write.Key) {

@@ -24,7 +24,7 @@ func (transaction *Transaction) violatesPolicyCheck(schema *table.Schema, oldRow
 	if err != nil || check == nil && !schema.Policy.UpdateColumns.Restricted {
 		return err != nil
 	}
-	inputs := make(policy.Inputs, 2*len(schema.Columns)+1)
+	evaluator, inputs := transaction.PreparePolicyCheck(schema)
 	if inputs.DecodeRows(schema, oldRow, newRow, table.AllColumns) != nil ||
 		kind == policy.UpdateCheck && policy.FindFrozenColumn(schema, inputs.GetOldRow(), inputs.GetNewRow(), table.AllColumns) != nil {
 		return true
@@ -32,8 +32,15 @@ func (transaction *Transaction) violatesPolicyCheck(schema *table.Schema, oldRow
 		return false
 	}
 	inputs.SetParty(transaction.options.PartyName)
-	violation, err := check.FindViolation(&expr.Evaluator{Rules: transaction.Rules()}, inputs)
+	violation, err := check.FindViolation(evaluator, inputs)
 	return violation != nil || err != nil
+}
+
+// PreparePolicyCheck returns an evaluator and empty inputs for a check of schema. Both are valid until the next call.
+func (transaction *Transaction) PreparePolicyCheck(schema *table.Schema) (*expr.Evaluator, policy.Inputs) {
+	transaction.policyEvaluator.Rules, transaction.policyEvaluator.Work = transaction.Rules(), 0
+	transaction.policyInputs = append(transaction.policyInputs[:0], make(policy.Inputs, 2*len(schema.Columns)+1)...)
+	return &transaction.policyEvaluator, transaction.policyInputs
 }
 
 // GetPolicyCheck returns the decoded check of a table's policy, or nil if it has none of that kind.

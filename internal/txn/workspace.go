@@ -3,6 +3,7 @@ package txn
 import (
 	"sync"
 
+	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -21,6 +22,9 @@ type workspace struct {
 	scratchValues []table.Value
 	scratchBytes  []byte
 	scratchTables []txbody.TableAccess
+	// policyEvaluator and policyInputs serve PreparePolicyCheck.
+	policyEvaluator expr.Evaluator
+	policyInputs    policy.Inputs
 
 	// These hold the first records of the transaction.
 	firstTables    [pooledRecordCount]*tableState

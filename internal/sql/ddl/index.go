@@ -149,6 +149,9 @@ func FindUniqueIndexOn(schema *table.Schema, columns []table.ColumnID) *table.In
 }
 
 func findIndexWhere(schema *table.Schema, matches func(*table.Index) bool) *table.Index {
+	if primary := schema.GetIndex(table.PrimaryIndex); primary.PrefixLengths == nil && matches(primary) {
+		return primary // It saves the allocation of the list.
+	}
 	for _, index := range schema.ListIndexes() {
 		if index.PrefixLengths == nil && matches(index) {
 			return index

@@ -13,9 +13,12 @@ import (
 )
 
 func selectValues(schema *table.Schema, values []table.Value, ids []table.ColumnID) []table.Value {
-	selected := make([]table.Value, len(ids))
-	for position, id := range ids {
-		selected[position] = values[schema.GetOrdinal(id)]
+	return appendSelectedValues(make([]table.Value, 0, len(ids)), schema, values, ids)
+}
+
+func appendSelectedValues(selected []table.Value, schema *table.Schema, values []table.Value, ids []table.ColumnID) []table.Value {
+	for _, id := range ids {
+		selected = append(selected, values[schema.GetOrdinal(id)])
 	}
 	return selected
 }
@@ -29,7 +32,8 @@ func (writer Writer) findRows(schema *table.Schema, index *table.Index, values [
 	if index == nil {
 		return nil, fmt.Errorf("table %s lacks the index of a foreign key", schema.QualifiedName())
 	}
-	var prefix []byte
+	const typicalKeyLength = 16
+	prefix := make([]byte, 0, typicalKeyLength)
 	for position, value := range values {
 		prefix = schema.AppendIndexKeyValue(prefix, index, position, value)
 	}
@@ -68,7 +72,7 @@ func (writer Writer) checkParents(schema *table.Schema, values []table.Value, as
 
 func (writer Writer) checkParent(schema *table.Schema, key *table.ForeignKey, values []table.Value) error {
 	const failure = "Cannot add or update a child row: a foreign key constraint fails (%s, CONSTRAINT '%s'): "
-	referenced := selectValues(schema, values, key.Columns)
+	referenced := appendSelectedValues(make([]table.Value, 0, 4), schema, values, key.Columns)
 	if slices.ContainsFunc(referenced, table.Value.IsNull) {
 		return nil
 	} else if key.AbsentParent != nil {
@@ -79,7 +83,7 @@ func (writer Writer) checkParent(schema *table.Schema, key *table.ForeignKey, va
 	if parents, err := writer.findRows(parent, ddl.FindUniqueIndexOn(parent, key.ParentColumns), referenced, 1); err != nil || len(parents) > 0 {
 		return err
 	}
-	return sqlerror.NewError(sqlerror.CodeNoReferencedRow, failure+"table '%s' has no row %v", schema.QualifiedName(), key.Name, parent.Name, referenced)
+	return sqlerror.NewError(sqlerror.CodeNoReferencedRow, failure+"table '%s' has no row %v", schema.QualifiedName(), key.Name, parent.Name, selectValues(schema, values, key.Columns))
 }
 
 // applyActions applies the referential actions for a parent row that changed from

@@ -29,7 +29,7 @@ func (writer Writer) checkCondition(schema *table.Schema, kind policy.CheckKind,
 	} else if check == nil || err != nil {
 		return err
 	}
-	inputs := make(policy.Inputs, 2*len(schema.Columns)+1)
+	evaluator, inputs := writer.Transaction.PreparePolicyCheck(schema)
 	if key != nil {
 		oldRow, err := writer.Transaction.PeekRow(schema, key)
 		if err != nil || oldRow == nil {
@@ -46,7 +46,7 @@ func (writer Writer) checkCondition(schema *table.Schema, kind policy.CheckKind,
 		}
 		inputs.GetNewRow()[ordinal] = value
 	}
-	denial := writer.findDenial(schema, check, inputs, key, limitsColumns, assigned)
+	denial := writer.findDenial(schema, check, evaluator, inputs, key, limitsColumns, assigned)
 	if denial != nil && key != nil {
 		_, err = writer.Transaction.Get(schema, key, columns)
 	}
@@ -54,7 +54,7 @@ func (writer Writer) checkCondition(schema *table.Schema, kind policy.CheckKind,
 }
 
 // findDenial takes a nil check if only limitsColumns applies.
-func (writer Writer) findDenial(schema *table.Schema, check *policy.Check, inputs policy.Inputs, key []byte, limitsColumns bool, assigned table.ColumnSet) error {
+func (writer Writer) findDenial(schema *table.Schema, check *policy.Check, evaluator *expr.Evaluator, inputs policy.Inputs, key []byte, limitsColumns bool, assigned table.ColumnSet) error {
 	describeRow := func() string {
 		if key == nil && schema.HasHiddenPrimaryKey() {
 			return ""
@@ -74,7 +74,7 @@ func (writer Writer) findDenial(schema *table.Schema, check *policy.Check, input
 		return nil
 	}
 	inputs.SetParty(writer.PartyName)
-	violation, err := check.FindViolation(&expr.Evaluator{Rules: writer.Transaction.Rules()}, inputs)
+	violation, err := check.FindViolation(evaluator, inputs)
 	if violation == nil {
 		return err
 	}

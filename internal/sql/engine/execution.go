@@ -75,7 +75,7 @@ func getExecution(ctx *scalar.Context) *execution { return ctx.Session.(*executi
 
 // release keeps the buffers of an execution, unless they are large, and drops its references.
 func (execution *execution) release() {
-	execution.session.setPrunedReadContext(context.Background())
+	execution.session.setPrunedReadContext(execution.session.Context()) // The attempt's context may have a timeout.
 	const maxRetainedParameters, maxRetainedBytes = 1 << 16, 64 << 10
 	execution.memory.Release()
 	if cap(execution.template.Parameters)+cap(execution.template.RepeatedParameters) > maxRetainedParameters || cap(execution.scratch) > maxRetainedBytes {

@@ -148,6 +148,7 @@ func (session *Session) Close() {
 func (session *Session) startStatement(text string) {
 	session.statement, session.hasAppliedHints = statementState{}, false
 	session.previousWarnings, session.warnings = session.warnings, nil
+	session.setPrunedReadContext(session.Context()) // KILL replaces the context.
 	session.process.startStatement(text, session.parserOptions)
 }
 
