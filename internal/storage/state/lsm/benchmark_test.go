@@ -20,6 +20,13 @@ func readCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
+func readWrittenBytes() int64 {
+	const blockBytes = 512
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return usage.Oublock * blockBytes
+}
+
 // BenchmarkSyncPoints commits 500,000 entries per iteration: a quarter with random keys, the others
 // in three indexes that grow at 120 points with 5% uniform keys. Run it with -benchtime 80x.
 func BenchmarkSyncPoints(b *testing.B) {
@@ -29,6 +36,7 @@ func BenchmarkSyncPoints(b *testing.B) {
 	var samples []uint64
 	var sequence uint64
 	var runCount int
+	firstWrittenBytes := readWrittenBytes()
 	for b.Loop() {
 		var numbers [spaceCount][]uint64
 		for range keysPerSpace {
@@ -62,6 +70,12 @@ func BenchmarkSyncPoints(b *testing.B) {
 	}
 	b.ReportMetric(float64(commitTime)/float64(b.N*spaceCount*keysPerSpace), "cpu-ns/entry")
 	b.ReportMetric(float64(runCount)/float64(b.N), "runs/space")
+	var storedBytes uint64
+	for file := range db.current.Load().usedBytes {
+		storedBytes += file.length
+	}
+	b.ReportMetric(float64(storedBytes)/float64(b.N*spaceCount*keysPerSpace), "stored-bytes/entry")
+	b.ReportMetric(float64(readWrittenBytes()-firstWrittenBytes)/float64(storedBytes), "written/stored")
 	measureLookups := func(unit string, space Space, getNumber func() uint64) {
 		start, key := readCPUTime(), make([]byte, 14)
 		for range lookupCount {
