@@ -31,7 +31,7 @@ func (executor *executor) visitPrefixRows(prefix indexPrefix, value []byte, visi
 			return err
 		}
 		// The scan would wait as well, and that time must not count as a gap's.
-		if err := executor.writer.WaitForPrevious(); err != nil {
+		if err := executor.writer.PrepareScan(prefix.schema.ID, prefix.schema, cursor.unread); err != nil {
 			return err
 		}
 	}

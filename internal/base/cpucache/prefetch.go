@@ -8,6 +8,9 @@ import "unsafe"
 // over, and their misses exceed what a core can have outstanding.
 const GroupLength = 32
 
+// LineBytes is the size of a cache line.
+const LineBytes = 64
+
 // PrefetchValue starts loading *value into the CPU cache.
 func PrefetchValue[T any](value *T) { prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 

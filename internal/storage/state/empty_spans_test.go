@@ -173,3 +173,15 @@ func TestOnlyScannedIndexesKeepTheirChangesInATree(t *testing.T) {
 		requireTrees(number < 16)
 	}
 }
+
+// A backfill adds entries whose versions are older than any span.
+func TestScanOfAnUnfinishedIndexRecordsNoSpan(t *testing.T) {
+	jobs := newJobTable(t)
+	jobs.changeRows(0, 500, true)
+	rows := state.SpeculativeReader{Snapshot: jobs.changeRows(0, 500, false).Snapshot}.Scan(testTableID, jobs.schema.Clone(), state.Range{Index: 1})
+	defer rows.Close()
+	require.False(t, rows.Next())
+	require.NoError(t, rows.Err())
+	spanCount, _ := jobs.store.GetEmptySpans(testTableID, 1)
+	require.Zero(t, spanCount)
+}

@@ -62,3 +62,6 @@ func (store *Store) GetEmptySpans(id table.ID, index table.IndexID) (spanCount i
 func (store *Store) HasTree(id table.ID, index table.IndexID) bool {
 	return store.layers.Load().active.getChanges(newSpace(spaceLive, id, index)).HasTree()
 }
+
+// HoldsWriteMutex reports whether the writer has waited for the previous batch.
+func (writer *Writer) HoldsWriteMutex() bool { return writer.holdsWriteMutex }

@@ -68,8 +68,9 @@ type tableStore struct {
 	sweptCount    uint64
 	sweep         *indexSweep
 
-	// nextIndex is the number of versions, queued ones included. It is guarded by Store.batchMutex.
-	nextIndex proof.VersionIndex
+	// nextIndex is the number of versions, queued ones included. Store.batchMutex guards it and scannedIndexes.
+	nextIndex      proof.VersionIndex
+	scannedIndexes []scannedIndex
 
 	// The remaining fields are guarded by Store.writeMutex.
 	summary    proof.TableSummary // As of the last Commit.

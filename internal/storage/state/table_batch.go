@@ -70,6 +70,7 @@ func (store *Store) releaseBuffers(buffers *batchBuffers) {
 	for _, batch := range buffers.usedTables {
 		batch.isUsed, batch.addedBytes = false, 0
 		batch.uniqueKeys.reset()
+		batch.pendingEntries.reset()
 	}
 	buffers.usedTables = buffers.usedTables[:0]
 	buffers.slots.reset()
@@ -107,8 +108,9 @@ type tableBatch struct {
 	isUsed     bool
 	writes     []queuedWrite
 	addedBytes int
-	// uniqueKeys belongs to the batch that is executing, which may be a later one.
-	uniqueKeys pendingKeys
+	// uniqueKeys and pendingEntries belong to the batch that is executing, which may be a later one.
+	uniqueKeys     pendingKeys
+	pendingEntries pendingEntries
 
 	payload            []byte
 	primary, secondary entryWriter

@@ -126,6 +126,7 @@ func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof
 	if schema != nil && write.Data != nil {
 		batch.uniqueKeys.addRow(target, schema, &write)
 	}
+	writer.addPendingEntries(batch, schema, write.Key, slot.row.Data, write.Data)
 	queued := batch.addWrite()
 	queued.schema, queued.oldRow, queued.keyHash = schema, slot.row.Data, slot.hash
 	queued.newEntries = write.Entries
@@ -154,6 +155,7 @@ func (writer *Writer) BackfillIndex(schema *table.Schema, indexID table.IndexID,
 	writer.hasWritten = true
 	batch := writer.buffers.useTable(target)
 	batch.uniqueKeys.isIncomplete = true
+	batch.pendingEntries.markUnknown()
 	queued := batch.addWrite()
 	queued.schema, queued.backfilledIndex = schema, indexID
 	queued.version.Index, queued.version.Key, queued.version.Row = row.Index, row.Key, row.Data

@@ -284,7 +284,8 @@ func (writer *Writer) GetData(id table.ID, key []byte) ([]byte, error) {
 }
 
 // Scan visits rows with this batch's writes. schema is needed for a secondary index. The iterator
-// must be closed before the next Put to the same table. Scan waits for the commit of the previous batch.
+// must be closed before the next Put to the same table. Scan waits for the commit of the previous batch
+// if the uncommitted batches may have changed the range.
 //
 // In a forward scan, Next passes only the removed entries before the row that it returns, so the caller can tell which range was slow.
 func (writer *Writer) Scan(id table.ID, schema *table.Schema, bounds Range) *Iterator {
@@ -303,6 +304,10 @@ func (writer *Writer) openIterator(id table.ID, schema *table.Schema, bounds Ran
 	if target == nil {
 		return &Iterator{}
 	}
+	bounds.ignoresSpans = true
+	if writer.isUnchangedSinceBase(target, schema, &bounds) {
+		return newIterator(writer.base.getCounts(id), writer.base.height, schema, bounds, includesTombstones)
+	}
 	err := writer.WaitForPrevious()
 	if err == nil {
 		err = writer.buffers.useTable(target).applyWrites()
@@ -311,6 +316,5 @@ func (writer *Writer) openIterator(id table.ID, schema *table.Schema, bounds Ran
 		writer.store.setFailure(err)
 		return &Iterator{entries: entryIterator{entrySources: entrySources{err: err}}}
 	}
-	bounds.ignoresSpans = true
 	return newIterator(target.getCounts(), writer.height, schema, bounds, includesTombstones)
 }

@@ -200,14 +200,19 @@ func (db *DB) startFilter(state *filterState, keyCount int64, valueCount int) *k
 	return state.building
 }
 
+// visitKeys bypasses the block cache.
 func (db *DB) visitKeys(space Space, pacer *pacing.Pacer, visit func(key []byte)) error {
 	const keysPerStep = 256
-	iterator, err := db.NewIterator(space)
+	current, err := db.acquireView()
 	if err != nil {
 		return err
 	}
-	defer iterator.Close()
-	for entry, count := iterator.NextChange(), 0; entry != nil; entry, count = iterator.NextChange(), count+1 {
+	defer current.release()
+	var merger sortedrun.Merger
+	if content := current.spaces[space]; content != nil {
+		merger = newMerger(content.runs, nil)
+	}
+	for entry, count := merger.Next(), 0; entry != nil; entry, count = merger.Next(), count+1 {
 		if count%keysPerStep == 0 {
 			if db.isClosed.Load() {
 				return ErrClosed
@@ -218,5 +223,5 @@ func (db *DB) visitKeys(space Space, pacer *pacing.Pacer, visit func(key []byte)
 			visit(entry.Key)
 		}
 	}
-	return iterator.Err()
+	return merger.Err()
 }

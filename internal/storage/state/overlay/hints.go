@@ -19,6 +19,7 @@ import (
 type HintTable struct {
 	current      atomic.Pointer[hintSlots]
 	isIncomplete atomic.Bool
+	_            [cpucache.LineBytes]byte // Keeps the writer from invalidating the readers' cache line.
 	// These belong to the writer.
 	usedCount, expectedCount int
 }

@@ -1,0 +1,93 @@
+package state_test
+
+import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// The test commits a batch only when a scan needs it, so a scan that waits without need never returns.
+func TestScanWaitsOnlyForBatchesThatWroteInItsRange(t *testing.T) {
+	const rowCount, categoryCount = 150, 60
+	store, random := statetest.Open(t, vfs.NewMem()), rand.New(rand.NewPCG(1, 2))
+	createTable(t, store)
+	schema := store.Snapshot().Catalog().GetSchema(testTableID)
+	commitWrites(t, store, schema, state.Write{Key: statetest.NewWrite(schema, 0, 0, nil).Key})
+	categories, rows := map[int]int{}, map[int][]byte{}
+	// isWritten has the keys of both indexes that the uncommitted batches have written.
+	isWritten := [2]map[int]bool{{}, {}}
+	var sealed []*state.Writer
+	commitSealed := func() {
+		for ; len(sealed) > 0; sealed = sealed[1:] {
+			_, err := sealed[0].Commit(nil)
+			require.NoError(t, err)
+		}
+	}
+	defer commitSealed()
+	overtakingCount := 0
+	for batch := range 300 {
+		if len(sealed) == 0 {
+			isWritten = [2]map[int]bool{{}, {}}
+		}
+		writer, err := store.Begin()
+		require.NoError(t, err)
+		t.Cleanup(func() { writer.Abort(state.ErrClosed) })
+		for step := range 4 {
+			indexID, sought := step%2, random.IntN(categoryCount)
+			var expected, actual [][]byte
+			for _, id := range slices.Sorted(maps.Keys(rows)) {
+				if [2]int{id, categories[id]}[indexID] == sought {
+					expected = append(expected, rows[id])
+				}
+			}
+			if isWritten[indexID][sought] {
+				commitSealed()
+			}
+			overtakingCount += min(len(sealed), 1)
+			prefix := encodeCategory(schema, sought)
+			iterator := writer.Scan(testTableID, schema, state.Range{Index: table.IndexID(indexID), Lower: prefix, Upper: table.AppendPrefixEnd(bytes.Clone(prefix))})
+			for iterator.Next() {
+				actual = append(actual, iterator.Row().Data)
+			}
+			iterator.Close()
+			require.NoError(t, iterator.Err())
+			require.Equal(t, expected, actual, "batch=%d", batch)
+			if batch == 0 { // The batches list their entries from the first scan on.
+				continue
+			}
+
+			id, writtenSchema := random.IntN(rowCount), schema
+			category, exists := categories[id]
+			isWritten[0][id], isWritten[1][category] = true, exists || isWritten[1][category]
+			if exists && random.IntN(3) == 0 {
+				writtenSchema = nil // No entry changes.
+			} else {
+				category = random.IntN(categoryCount)
+			}
+			write := statetest.NewWrite(schema, id, category, []byte{byte(batch), byte(step)})
+			if writtenSchema != nil && random.IntN(4) == 0 {
+				write.Data = nil
+				delete(categories, id)
+				delete(rows, id)
+			} else {
+				categories[id], rows[id], isWritten[1][category] = category, write.Data, true
+			}
+			_, err = writer.Put(testTableID, writtenSchema, write)
+			require.NoError(t, err)
+		}
+		writer.Seal()
+		if sealed = append(sealed, writer); len(sealed) == 4 || writer.HoldsWriteMutex() {
+			commitSealed()
+		}
+	}
+	require.Greater(t, overtakingCount, 300)
+}
