@@ -307,6 +307,7 @@ func (store *Store) runSyncLoop() {
 		if store.runSyncPoint() != nil {
 			return
 		}
+		store.lsm.StartDueMerges()
 		timer.Reset(store.options.SyncInterval)
 	}
 }

@@ -306,7 +306,9 @@ func (writer *Writer) openIterator(id table.ID, schema *table.Schema, bounds Ran
 	}
 	bounds.ignoresSpans = true
 	if writer.isUnchangedSinceBase(target, schema, &bounds) {
-		return newIterator(writer.base.getCounts(id), writer.base.height, schema, bounds, includesTombstones)
+		iterator := newIterator(writer.base.getCounts(id), writer.base.height, schema, bounds, includesTombstones)
+		iterator.entries.coversIndex = false // Other ranges may have changed.
+		return iterator
 	}
 	err := writer.WaitForPrevious()
 	if err == nil {

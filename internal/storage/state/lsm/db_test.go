@@ -150,6 +150,27 @@ func TestIdleSpacesShareFilesAndRemovedSpacesFreeThem(t *testing.T) {
 	require.Less(t, files[0].length, uint64(110_000))
 }
 
+func TestRunsAreMergedOnceReadsHaveCostAsMuch(t *testing.T) {
+	const runCount, keyCount = 3, 60_000
+	db := openDB(t, vfs.NewMem(), "index", 0)
+	for run := range uint64(runCount) {
+		require.NoError(t, db.Commit(0, func(writer *Writer) {
+			for number := range uint64(keyCount) >> run {
+				writer.Set(Space{}, encodeKey(number*runCount+run), []byte("a value of 20 bytes."))
+			}
+		}))
+	}
+	for _, step := range []struct{ readCount, expectedRunCount int }{{1000, 3}, {3000, 2}, {5000, 2}, {5000, 1}} {
+		for range step.readCount {
+			_, _, _, err := db.Get(Space{}, encodeKey(0))
+			require.NoError(t, err)
+		}
+		db.StartDueMerges()
+		db.background.Wait()
+		require.Len(t, db.getSpace(Space{}).runs, step.expectedRunCount)
+	}
+}
+
 func TestCommitWaitsForMergesOnlyAtTheLimit(t *testing.T) {
 	unblock := make(chan struct{})
 	db := openDB(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {

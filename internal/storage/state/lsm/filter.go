@@ -80,6 +80,9 @@ type filterState struct {
 	complete    atomic.Pointer[keyFilter]
 	missCount   atomic.Int64
 	hadLongSeek atomic.Bool
+	_           [cpucache.LineBytes]byte
+	// seekCount counts the reads of several runs since the last merge began.
+	seekCount atomic.Uint64
 
 	// fileBytes is the valid length of the file that holds complete, or 0. DB.commitMutex guards both fields.
 	fileBytes     int64

@@ -31,6 +31,9 @@ func (db *DB) NewIterator(space Space) (*Iterator, error) {
 	if iterator == nil {
 		iterator = &Iterator{db: db, content: content, merger: newMerger(content.runs, db.cache)}
 	}
+	if len(content.runs) > 1 {
+		content.filter.seekCount.Add(1)
+	}
 	iterator.view = current
 	iterator.Select(sortedrun.Selection{})
 	return iterator, nil

@@ -12,9 +12,9 @@ import (
 // Merges pause less and less as the longest list of runs grows from relaxedRunCount to urgentRunCount. A commit waits
 // for them at maxRunCount, which bounds the cost of a read.
 const (
-	relaxedRunCount = 16
-	urgentRunCount  = 32
-	maxRunCount     = 48
+	relaxedRunCount = 24
+	urgentRunCount  = 40
+	maxRunCount     = 56
 )
 
 // mergeSchedule says which merges are running. DB.viewMutex guards it, except for longestRunCount.
@@ -29,6 +29,15 @@ type mergeSchedule struct {
 
 func (db *DB) getMergeUrgency() float64 {
 	return float64(db.merges.longestRunCount.Load()-relaxedRunCount) / (urgentRunCount - relaxedRunCount)
+}
+
+// StartDueMerges starts the merges that reads have made due. Each commit and merge also does.
+func (db *DB) StartDueMerges() {
+	db.viewMutex.Lock()
+	defer db.viewMutex.Unlock()
+	if !db.isClosed.Load() {
+		db.startMerges()
+	}
 }
 
 // startMerges starts up to two jobs: one large merge, and small ones that share a file. It requires DB.viewMutex.
@@ -76,6 +85,7 @@ func (db *DB) startJob(inputs []mergeInput, isRunning *bool) (isStarted bool) {
 		for _, run := range input.runs {
 			schedule.isMerging[run] = true
 		}
+		db.getFilterState(input.space).seekCount.Store(0)
 	}
 	return db.startBackgroundWork(func() error {
 		err := db.mergeRuns(inputs)

@@ -5,10 +5,12 @@ import "slices"
 // journal/index-runs.md has the measurements behind these constants.
 const (
 	// mergeWidth is the number of runs of similar size that are merged at once.
-	mergeWidth = 4
+	mergeWidth = 6
 	// Runs below smallRunBytes are merged in pairs, and those below minRunBytes count as equal.
 	smallRunBytes = 256 << 10
 	minRunBytes   = 16 << 10
+	// A seek in one run costs as much as merging entriesPerSeek entries.
+	entriesPerSeek = 12
 	// Merges of more than largeMergeBytes run beside the others, so that they delay no small one.
 	largeMergeBytes = 128 << 20
 	// Once more than maxSmallFileCount files use less than smallFileBytes each, their runs move into one.
@@ -16,8 +18,9 @@ const (
 	maxSmallFileCount = 32
 )
 
-// selectMergedRuns returns the number of newest runs to merge, which have at most maxBytes in total.
-func selectMergedRuns(runs []*storedRun, maxBytes uint64, includesOldest bool) (runCount int) {
+// selectMergedRuns returns the number of newest runs to merge, which have at most maxBytes in total. seekCount is the number of
+// reads since the last merge.
+func selectMergedRuns(runs []*storedRun, maxBytes, seekCount uint64, includesOldest bool) (runCount int) {
 	var newerBytes, entryCount, removedCount uint64
 	for index, run := range slices.Backward(runs) {
 		length, isOldest := max(run.Length, minRunBytes), index == 0 && includesOldest
@@ -25,9 +28,10 @@ func selectMergedRuns(runs []*storedRun, maxBytes uint64, includesOldest bool) (
 			break
 		}
 		entryCount, removedCount = entryCount+run.EntryCount, removedCount+run.RemovedCount
-		// The last two conditions bound the space of overwritten and of removed entries.
-		if newerBytes >= (mergeWidth-1)*length-length/2 || length <= smallRunBytes && newerBytes >= length ||
-			isOldest && index < len(runs)-2 && newerBytes >= 2*length || isOldest && 4*removedCount >= entryCount {
+		isTierFull := newerBytes >= (mergeWidth-1)*length-length/2 || length <= smallRunBytes && newerBytes >= length
+		mayWasteSpace := isOldest && (index < len(runs)-2 && newerBytes >= 2*length || 4*removedCount >= entryCount)
+		wouldHaveSavedTime := seekCount*uint64(len(runs)-1-index)*entriesPerSeek >= max(entryCount, minRunBytes)
+		if isTierFull || mayWasteSpace || wouldHaveSavedTime {
 			runCount = len(runs) - index
 		}
 		newerBytes += length
@@ -75,7 +79,7 @@ func (current *view) listDueMerges(isMerging map[*storedRun]bool, maxBytes uint6
 		for firstIdle > 0 && !isMerging[runs[firstIdle-1]] {
 			firstIdle--
 		}
-		first := len(runs) - selectMergedRuns(runs[firstIdle:], maxBytes, firstIdle == 0)
+		first := len(runs) - selectMergedRuns(runs[firstIdle:], maxBytes, content.filter.seekCount.Load(), firstIdle == 0)
 		if first < len(runs) {
 			inputs = append(inputs, mergeInput{space, runs[first:], first == 0})
 		}
