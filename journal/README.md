@@ -45,6 +45,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [large-transactions](large-transactions.md) | Replaying large transactions in parallel, and pacing them by measured time |
 | State | [state-layout](state-layout.md) | Versions, snapshots and bitmaps |
 | | [state-indexes](state-indexes.md) | Index writes, absent keys and compaction |
+| | [index-runs](index-runs.md) | Sorted runs in place of Pebble, the unsorted overlay, and scans over removed entries |
 | | [overload](overload.md) | Shedding, and priorities for transactions, reports and handshakes |
 | | [full-disks](full-disks.md) | Pruning, refusing and resuming as a disk fills |
 | | [background-work](background-work.md) | Heap growth, collections and other bursts behind the p99 |
