@@ -105,9 +105,14 @@ func newS3Store(location *url.URL) (objectStore, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport.MaxIdleConnsPerHost = maxRemoteReads // With the library's 16, concurrent reads keep opening connections.
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
-		Secure: endpoint.Scheme == "https", Region: region, MaxRetries: maxAttempts,
+		Secure: endpoint.Scheme == "https", Region: region, MaxRetries: maxAttempts, Transport: transport,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("archive endpoint=%s: %w", endpoint, err)
