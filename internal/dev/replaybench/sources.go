@@ -89,7 +89,8 @@ func (run *benchmark) measureGenerated(ctx context.Context) (err error) {
 	if err := run.closeStores(); err != nil {
 		return err
 	}
-	return run.removeOldSegments()
+	segments, err := run.listOldSegments()
+	return errors.Join(err, removeSegments(segments))
 }
 
 func (run *benchmark) restoreGenerator() error {
@@ -118,40 +119,57 @@ func (run *benchmark) saveGenerator() error {
 	return generatorFormat.WriteFile(vfs.Default, run.getPath(generatorFileName), saved)
 }
 
-// removeOldSegments deletes what a node would archive. The node must have synced the end of the ledger.
-func (run *benchmark) removeOldSegments() error {
+// listOldSegments returns what a node would archive once it has synced the end of the ledger.
+func (run *benchmark) listOldSegments() ([]string, error) {
 	const keptSegmentCount = 3
 	if _, err := os.Stat(run.getPath(keyIndexDirectoryName)); !run.options.buildsKeyIndex && !errors.Is(err, fs.ErrNotExist) {
-		return err // The key index needs the headers to catch up in a later run.
+		return nil, err // The key index needs the headers to catch up in a later run.
 	}
 	paths, err := filepath.Glob(filepath.Join(run.options.ledgerDirectory, "*.segment"))
-	for _, path := range paths[:max(0, len(paths)-keptSegmentCount)] {
+	return paths[:max(0, len(paths)-keptSegmentCount)], err
+}
+
+func removeSegments(paths []string) (err error) {
+	for _, path := range paths {
 		err = errors.Join(err, os.Truncate(path, 0), os.Remove(path)) // The ledger may hold the file open.
 	}
 	return err
 }
 
+// loadRows generates rows in steps. After each, it deletes the ledger of the step before, so that replay never runs empty.
 func (run *benchmark) loadRows(ctx context.Context, rowCount uint64) error {
-	const rowsPerStep, maxUnappliedBatches = 4_000_000, 8
-	for !run.generator.IsLoaded(rowCount) {
-		stepRowCount := min(rowCount, run.generator.RowCount+rowsPerStep)
-		err := run.followLedger(ctx, unlimitedHeight, func(ctx context.Context) (err error) {
-			for err == nil && !run.generator.IsLoaded(stepRowCount) {
-				run.progress.Printf("loading: %d of %d rows", run.generator.RowCount, rowCount)
-				batch := run.generator.BuildLoadBatch()
-				err = errors.Join(run.appendBatch(batch), ctx.Err(),
-					run.store.WaitForHeight(ctx, max(batch.Header.Height, maxUnappliedBatches)-maxUnappliedBatches))
-			}
-			return errors.Join(err, run.saveGenerator())
-		})
-		if err = errors.Join(err, run.store.Sync()); err == nil {
-			err = run.removeOldSegments()
-		}
-		if err != nil {
-			return err
-		}
+	const rowsPerStep = 4_000_000
+	if run.generator.IsLoaded(rowCount) {
+		return nil
 	}
-	return nil
+	err := run.followLedger(ctx, unlimitedHeight, func(ctx context.Context) (err error) {
+		var segments []string
+		for stepHeight := proof.Height(0); err == nil && !run.generator.IsLoaded(rowCount); {
+			err = run.appendLoadBatches(ctx, min(rowCount, run.generator.RowCount+rowsPerStep), rowCount)
+			if err == nil && run.store.SyncedHeight() >= stepHeight && (run.keyIndex == nil || run.keyIndex.Height() >= stepHeight) {
+				removeErr := removeSegments(segments)
+				segments, err = run.listOldSegments()
+				stepHeight, err = run.ledger.Height(), errors.Join(removeErr, err)
+			}
+		}
+		return err
+	})
+	if err = errors.Join(err, run.store.Sync()); err != nil {
+		return err
+	}
+	segments, err := run.listOldSegments()
+	return errors.Join(err, removeSegments(segments))
+}
+
+func (run *benchmark) appendLoadBatches(ctx context.Context, stepRowCount, totalRowCount uint64) (err error) {
+	const maxUnappliedBatches = 16
+	for err == nil && !run.generator.IsLoaded(stepRowCount) {
+		run.progress.Printf("loading: %d of %d rows", run.generator.RowCount, totalRowCount)
+		batch := run.generator.BuildLoadBatch()
+		err = errors.Join(run.appendBatch(batch), ctx.Err(),
+			run.store.WaitForHeight(ctx, max(batch.Header.Height, maxUnappliedBatches)-maxUnappliedBatches))
+	}
+	return errors.Join(err, run.saveGenerator())
 }
 
 // appendTrades extends the ledger without replaying it, so that generating costs a measurement nothing.

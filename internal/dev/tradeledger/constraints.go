@@ -2,7 +2,6 @@ package tradeledger
 
 import (
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"time"
 
@@ -83,7 +82,19 @@ func buildPolicy(schema *table.Schema) (policy table.Policy) {
 // drawReference is unique, because RowCount includes the row.
 func (generator *Generator) drawReference() table.Value {
 	connection := int(generator.origin.node.ID)*connectionsPerNode + generator.random.IntN(connectionsPerNode)
-	return table.NewString(fmt.Sprintf("1%012X-%08d", connection, generator.RowCount))
+	text := append(appendDigits(append(generator.valueBytes[:0], '1'), uint64(connection), 16, 12), '-')
+	generator.valueBytes = appendDigits(text, generator.RowCount, 10, 8)
+	return table.NewBytes(generator.valueBytes)
+}
+
+// appendDigits appends at least minCount digits. Package fmt would take a fifth of the time to generate a row.
+func appendDigits(buffer []byte, number, base uint64, minCount int) []byte {
+	start := len(buffer)
+	for ; number > 0 || len(buffer)-start < minCount; number /= base {
+		buffer = append(buffer, "0123456789ABCDEF"[number%base])
+	}
+	slices.Reverse(buffer[start:])
+	return buffer
 }
 
 // drawIdempotencyKey returns nil in a ledger without constraints.

@@ -6,6 +6,7 @@
 package tradeledger
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"math/rand/v2"
 	"time"
@@ -63,6 +64,11 @@ type Generator struct {
 	// The transaction being built.
 	origin *origin
 	body   txbody.Body
+	// rowBytes holds its inserted rows. spareWrites has an earlier transaction's slice for each table.
+	rowBytes    []byte
+	spareWrites [tableCount][]txbody.Write
+	// bodyBytes holds its encoding, and valueBytes the value that was drawn last.
+	bodyBytes, valueBytes []byte
 }
 
 type origin struct {
@@ -218,10 +224,15 @@ func (generator *Generator) buildSubmission(transactionCount int, buildBody func
 		if generator.DrawPartyName != nil {
 			origin.partyName = generator.DrawPartyName()
 		}
+		generator.rowBytes = generator.rowBytes[:0]
 		buildBody()
+		generator.bodyBytes = generator.body.AppendEncoding(generator.bodyBytes[:0])
+		for _, access := range generator.body.Tables {
+			generator.spareWrites[access.ID-Accounts] = access.Writes[:0]
+		}
 		submission.Transactions = append(submission.Transactions, proof.Transaction{
 			Party: origin.node.Party, Nonce: generator.random.Uint64(), User: origin.partyName, IdempotencyKey: generator.drawIdempotencyKey(),
-			Expiry: generator.now.Add(time.Minute), Body: generator.body.AppendEncoding(nil),
+			Expiry: generator.now.Add(time.Minute), Body: bytes.Clone(generator.bodyBytes),
 		})
 	}
 	submission.Sign(generator.Membership, origin.key)

@@ -166,7 +166,7 @@ func (generator *Generator) getAccess(id table.ID) *txbody.TableAccess {
 	tables := &generator.body.Tables
 	index := slices.IndexFunc(*tables, func(access txbody.TableAccess) bool { return access.ID == id })
 	if index < 0 {
-		index, *tables = len(*tables), append(*tables, txbody.TableAccess{ID: id, SchemaVersion: 1})
+		index, *tables = len(*tables), append(*tables, txbody.TableAccess{ID: id, SchemaVersion: 1, Writes: generator.spareWrites[id-Accounts]})
 	}
 	return &(*tables)[index]
 }
@@ -197,12 +197,13 @@ func (generator *Generator) insertNewRow(id table.ID, parentKey int64) rowRefere
 
 func (generator *Generator) insertRow(id table.ID, key, parentKey int64) rowReference {
 	generator.RowCount++
-	row := make([]byte, 0, 160)
+	row, start := generator.rowBytes, len(generator.rowBytes)
 	for ordinal := range generator.getTable(id).schema.Columns {
 		column := &generator.getTable(id).schema.Columns[ordinal]
 		row = table.AppendField(row, column.ID, generator.drawValue(rowID{id, key}, column.Name, parentKey))
 	}
-	return generator.addWrite(rowID{id, key}, txbody.Write{Kind: txbody.Insert, Row: row})
+	generator.rowBytes = row
+	return generator.addWrite(rowID{id, key}, txbody.Write{Kind: txbody.Insert, Row: row[start:]})
 }
 
 func (generator *Generator) updateColumn(row rowReference, columnName string, value table.Value, next stage) {

@@ -42,24 +42,29 @@ func (source *valueSource) drawAmount() table.Value {
 	return table.NewDecimal(100+source.random.Int64N(1_000_000), 2)
 }
 
+const rankPower = 1 - zipfExponent
+
+var lowestRankPower, highestAccountPower, highestPricePower = math.Pow(0.5, rankPower), math.Pow(accountCount+0.5, rankPower), math.Pow(priceCount+0.5, rankPower)
+
 // drawSkewedKey draws an account or product by inverting the continuous form of Zipf's distribution.
 func (source *valueSource) drawSkewedKey(id table.ID, now proof.Timestamp) int64 {
-	const power, stride = 1 - zipfExponent, 1_000_003
-	count := int64(accountCount)
+	const stride = 1_000_003
+	count, lowest, highest := int64(accountCount), lowestRankPower, highestAccountPower
 	if id == Prices {
-		count = priceCount
+		count, highest = priceCount, highestPricePower
 	}
-	lowest, highest := math.Pow(0.5, power), math.Pow(float64(count)+0.5, power)
-	rank := int64(math.Round(math.Pow(lowest+source.random.Float64()*(highest-lowest), 1/power)))
+	rank := int64(math.Round(math.Pow(lowest+source.random.Float64()*(highest-lowest), 1/rankPower)))
 	return (rank*stride + 733*(int64(now)/hotSetLifetime.Microseconds())) % count
 }
 
+// drawValue returns a value that is valid until the next call.
 func (generator *Generator) drawValue(row rowID, columnName string, parentKey int64) table.Value {
 	random, source := generator.random, &generator.values
 	switch columnName {
 	case "id":
 		if row.table == ShipmentEvents {
-			return table.NewBytes(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, random.Uint64()), random.Uint64()))
+			generator.valueBytes = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(generator.valueBytes[:0], random.Uint64()), random.Uint64())
+			return table.NewBytes(generator.valueBytes)
 		}
 		return table.NewInt(row.key)
 	case "party":
