@@ -28,7 +28,7 @@ const coldReadLatency = time.Millisecond
 // coldLedger has large tables, and replays further batches on a second node that has none of their rows in memory.
 type coldLedger struct {
 	*replaytest.Ledger
-	parent, child, childByCode, copies *table.Schema
+	parent, child, childByCode, copies, audited *table.Schema
 
 	// ids is a permutation of the even IDs. Those parents have children, and the others have none.
 	ids    []int64
@@ -55,6 +55,7 @@ func newColdLedger(t testing.TB, parentCount int, label string) *coldLedger {
 	addForeignKey(child, "by_id", quantityColumn, ledger.parent.ID, 1)
 	addForeignKey(childByCode, "by_code", quantityColumn, ledger.parent.ID, quantityColumn)
 	ledger.child, ledger.childByCode, ledger.copies = ledger.CreateTable(1, child), ledger.CreateTable(1, childByCode), ledger.CreateTable(1, newItemSchema("copies"))
+	ledger.audited = ledger.CreateTable(1, newAuditedSchema(t))
 	for first := 0; first < parentCount; first += 2000 {
 		var parents, children []txbody.Write
 		for id := int64(first); id < int64(min(first+2000, parentCount)); id++ {
@@ -66,6 +67,25 @@ func newColdLedger(t testing.TB, parentCount int, label string) *coldLedger {
 	}
 	ledger.saveState(t)
 	return ledger
+}
+
+// newAuditedSchema returns a table whose policy requires that quantity is the ID of a parent with a positive sum of its children's IDs.
+func newAuditedSchema(t testing.TB) *table.Schema {
+	schema := newItemSchema("audited")
+	schema.Policy.Checks[table.WriteInsert] = table.PolicyCheck{Expression: "pending", SQL: "pending"} // Only then does Finalize derive the inputs.
+	require.NoError(t, schema.Finalize())
+	inputs := schema.GetPolicyInputs()
+	quantity := expr.NewColumn(inputs, inputs.FindOrdinal(table.NewInputPrefix+"quantity"))
+	hasParent := expr.NewOperation(expr.OpExists, expr.NewOperation(expr.OpEqual, expr.NewLookupValue(0), quantity))
+	sum := expr.NewOperation(expr.OpSum, expr.NewOperation(expr.OpEqual, expr.NewLookupValue(0), quantity), expr.NewLookupValue(1))
+	sum.Slot = 1
+	condition := expr.NewOperation(expr.OpAnd, hasParent, expr.NewOperation(expr.OpGreater, sum, expr.NewConstant(table.NewInt(0))))
+	schema = schema.Clone()
+	schema.Policy.Checks[table.WriteInsert] = table.PolicyCheck{Expression: string(condition.AppendEncoding(nil, nil)), IsPrinted: true}
+	schema.Policy.Sources = []table.PolicySource{
+		{Database: "trade", Table: "parent", Columns: []string{"id"}}, {Database: "trade", Table: "child", Columns: []string{"quantity", "id"}},
+	}
+	return schema
 }
 
 // saveState makes the current state the one from which replayCold starts.
@@ -109,6 +129,9 @@ var coldStatements = []coldStatement{
 	}},
 	{"insert with a parent by unique key", func(ledger *coldLedger, id int64) (*table.Schema, txbody.Write) {
 		return ledger.childByCode, ledger.newItemWrite(ledger.childByCode, txbody.Insert, ledger.getCode(id))
+	}},
+	{"insert under a rule with subqueries", func(ledger *coldLedger, id int64) (*table.Schema, txbody.Write) {
+		return ledger.audited, ledger.newItemWrite(ledger.audited, txbody.Insert, id)
 	}},
 	{"upsert by unique key", func(ledger *coldLedger, id int64) (*table.Schema, txbody.Write) {
 		write, label := ledger.newItemWrite(ledger.parent, txbody.Merge, ledger.getCode(id)), expr.NewConstant(table.NewString("merged"))
@@ -187,7 +210,7 @@ func TestNoStatementReadsTheDiskSerially(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const writeCount = 300
-		ledger := newColdLedger(t, 10_000, strings.Repeat("x", 2000))
+		ledger := newColdLedger(t, 12_000, strings.Repeat("x", 2000))
 		for _, statement := range coldStatements {
 			for _, writesPerTransaction := range []int{1, writeCount} {
 				ledger.commitStatements(statement, writeCount, writesPerTransaction, 8)
@@ -199,7 +222,7 @@ func TestNoStatementReadsTheDiskSerially(t *testing.T) {
 		})
 		require.Equal(t, proof.OutcomeCommitted, finishAlter(t, ledger.Ledger, position).Code)
 		requireOverlappingReads(t, ledger, "job that checks parents")
-		// The updates have scattered the versions of these rows.
+		// These updates scatter the rows of a scan.
 		var updates []txbody.Write
 		for _, id := range ledger.ids[ledger.usedIDCount:] {
 			updates = append(updates, updateItem(ledger.parent, id, ledger.getCode(id), strings.Repeat("y", 2000)))
