@@ -37,9 +37,10 @@ type Round struct {
 	*injector
 	Random *rand.Rand
 	// isSuspended holds the nodes that are stopped or paused.
-	isSuspended   map[string]bool
-	cutOffStarts  map[string]time.Duration
-	recoverySteps []func()
+	isSuspended  map[string]bool
+	cutOffStarts map[string]time.Duration
+	// preRecoverySteps run first. recoverySteps and the nodes' starts follow in a random order.
+	preRecoverySteps, recoverySteps []func()
 }
 
 // InjectFaults starts the clients and injects faultCount faults: firstKinds, and then all of kinds equally often.
@@ -170,6 +171,9 @@ func (r *Round) probeCutOffReplicas() {
 }
 
 func (r *Round) endFaults() {
+	for _, step := range r.preRecoverySteps {
+		step()
+	}
 	steps := append(r.recoverySteps, func() {
 		for name, start := range r.cutOffStarts {
 			r.history.CutOffs = append(r.history.CutOffs, history.CutOff{Node: name, Start: start, End: r.GetElapsed()})
@@ -203,7 +207,7 @@ func (r *Round) endFaults() {
 // RecoverNow ends the faults that the round has injected so far, because an operator changes the membership of a healthy network.
 func (r *Round) RecoverNow() {
 	r.endFaults()
-	r.recoverySteps = nil
+	r.preRecoverySteps, r.recoverySteps = nil, nil
 	clear(r.isSuspended)
 	clear(r.cutOffStarts)
 	r.waitForRecovery()
@@ -225,6 +229,11 @@ func (r *Round) MarkImpaired(names ...string) {
 
 // IsSuspended reports whether the round has stopped or paused the node.
 func (r *Round) IsSuspended(name string) bool { return r.isSuspended[name] }
+
+// AddPreRecoveryStep makes the end of the round call step before it starts any node.
+func (r *Round) AddPreRecoveryStep(step func()) {
+	r.preRecoverySteps = append(r.preRecoverySteps, step)
+}
 
 // AddRecoveryStep makes the end of the round call step.
 func (r *Round) AddRecoveryStep(step func()) { r.recoverySteps = append(r.recoverySteps, step) }

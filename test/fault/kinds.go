@@ -46,7 +46,7 @@ var CommonKinds = []Kind{
 		return r.partitionNodes(r.DrawNodes(r.Network.ListAllNodes(), len(r.Network.ListAllNodes())/2), true, true)
 	}},
 	{"slow links", 0.1, (*Round).delayLinks},
-	{"clock skew", 0.2, (*Round).skewClock},
+	{"clock skew", 0.2, (*Round).skewRandomClock},
 }
 
 // DrawNodes returns the names of count random ones of nodes.
@@ -224,19 +224,20 @@ func (r *Round) delayLinks() any {
 	return fmt.Sprint(names, " by ", roundTrip)
 }
 
-// skewClock leaves the clocks of a majority of the log nodes correct, because they define ledger time.
-func (r *Round) skewClock() any {
+// skewRandomClock leaves the clocks of a majority of the log nodes correct, because they define ledger time.
+func (r *Round) skewRandomClock() any {
 	name := r.DrawTargets()[0]
 	if r.hasLogMajority(func(other string) bool { return other == name || r.hasSkewedClock[other] }) {
 		return nil
 	}
 	offset := DrawElement(r.Random, []time.Duration{time.Second, 2 * time.Second, 30 * time.Second, time.Hour})
 	offset *= DrawElement(r.Random, []time.Duration{-1, 1})
-	r.setClockOffset(name, offset)
+	r.SkewClock(name, offset)
 	return fmt.Sprint(name, " by ", offset)
 }
 
-func (r *Round) setClockOffset(name string, offset time.Duration) {
+// SkewClock shifts the node's wall clock until the round ends.
+func (r *Round) SkewClock(name string, offset time.Duration) {
 	member, start := r.Network.GetNode(name), r.GetElapsed()
 	require.NoError(r.t, r.Network.SetClockOffset(name, offset))
 	r.recoverySteps = append(r.recoverySteps, func() {

@@ -73,7 +73,7 @@ func (r *Round) skewVerifierClocks() any {
 	const offset = -30 * time.Second
 	names := cluster.ListNames(r.Network.ListNodes(proof.RoleVerifier))
 	for _, name := range names {
-		r.setClockOffset(name, offset)
+		r.SkewClock(name, offset)
 	}
 	return fmt.Sprint(names, " by ", offset)
 }

@@ -12,14 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
-	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/test/fault"
 	"github.com/vinterhall/vinterdb/test/simulation/memdisk"
 )
-
-// minJoinHeight exceeds the height up to which an empty party node replays the ledger instead of copying a state.
-const minJoinHeight = 1100
 
 func (s *simulation) listDiskFaults() []fault.Kind {
 	return []fault.Kind{
@@ -158,9 +154,7 @@ func (s *simulation) interruptStarts(r *fault.Round, m *machine, startCount int,
 func (s *simulation) cutPowerDuringJoin(r *fault.Round) any {
 	r.RecoverNow()
 	m := s.getMachine(r.DrawNodes(s.listRunningPartyNodes(), 1)[0])
-	for height := proof.Height(0); height < minJoinHeight; time.Sleep(time.Second) {
-		height = r.Network.WaitForStatus(m.Name, func(status httpapi.Status) bool { return status.QuorumHeight > height }).QuorumHeight
-	}
+	s.waitForQuorumHeight(m.Name, stateCopyGap)
 	m.kill()
 	r.Network.EraseDisk(m.Name)
 	text := map[proof.Role]string{proof.RoleReplica: "state.joining", proof.RoleVerifier: "/state/logs/table-"}[m.Role]

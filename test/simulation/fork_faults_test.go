@@ -3,7 +3,6 @@ package simulation
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -78,10 +77,7 @@ func (s *simulation) expectAlarms(kinds ...alarmstore.Kind) {
 
 // startDishonestLog replaces the log nodes with a service that has their keys.
 func (s *simulation) startDishonestLog() (_ *dishonest.Service, stop func()) {
-	changes, err := governance.FetchHistory(s.t.Context(), s.getMachine("party1-verifier").getOperatorConfig())
-	require.NoError(s.t, err)
-	membershipPath, logNodes := filepath.Join(s.directory, "dishonest.membership"), s.Network.ListNodes(proof.RoleLog)
-	require.NoError(s.t, governance.ReplaceDocument(membershipPath, changes.MembershipFile))
+	membershipPath, logNodes := s.writeMembershipFile(), s.Network.ListNodes(proof.RoleLog)
 	s.Network.KillNodes(cluster.ListNames(logNodes)...)
 	var configs []nodeconfig.Config
 	for _, logNode := range logNodes {
@@ -155,20 +151,27 @@ func (s *simulation) rewriteLog(r *fault.Round, service *dishonest.Service) fork
 	return forked
 }
 
-// requireProvenFork requires evidence at every party node within maxDetectionTime, and then the refusal of writes.
-func (s *simulation) requireProvenFork() {
-	const writeRefusedNumber = 1290
-	provesFork := func(alarm alarmstore.Alarm) bool {
-		return alarm.Kind == alarmstore.KindFork || alarm.Kind == alarmstore.KindRollback
+// requireEvidence requires at every party node, within maxDetectionTime, an alarm of one of kinds with valid evidence.
+func (s *simulation) requireEvidence(kinds ...alarmstore.Kind) (findings []*proof.Finding) {
+	s.t.Helper()
+	hasEvidence := func(alarm alarmstore.Alarm) bool {
+		return slices.Contains(kinds, alarm.Kind) && alarm.EvidenceFile != ""
 	}
 	start := time.Now()
 	for _, member := range s.listRunningPartyNodes() {
-		alarms := s.Network.WaitForStatus(member.Name, func(status httpapi.Status) bool { return slices.ContainsFunc(status.Alarms, provesFork) }).Alarms
-		require.LessOrEqual(s.t, time.Since(start), maxDetectionTime, "time until %s flagged the fork", member.Name)
-		s.verifyEvidence(member, alarms[slices.IndexFunc(alarms, provesFork)])
+		alarms := s.Network.WaitForStatus(member.Name, func(status httpapi.Status) bool { return slices.ContainsFunc(status.Alarms, hasEvidence) }).Alarms
+		require.LessOrEqual(s.t, time.Since(start), maxDetectionTime, "time until %s raised %s", member.Name, kinds[0])
+		findings = append(findings, s.verifyEvidence(member, alarms[slices.IndexFunc(alarms, hasEvidence)]))
 	}
-	s.LogEvent("every party node has flagged the fork")
-	s.Statistics.AddDuration("time until every party node has flagged a fork", time.Since(start))
+	s.LogEvent("every party node has raised %s", kinds[0])
+	s.Statistics.AddDuration("time until every party node has raised "+string(kinds[0]), time.Since(start))
+	return findings
+}
+
+// requireProvenFork requires evidence, and then the refusal of writes.
+func (s *simulation) requireProvenFork() {
+	const writeRefusedNumber = 1290
+	s.requireEvidence(alarmstore.KindFork, alarmstore.KindRollback)
 	for _, replica := range s.listRunning(proof.RoleReplica) {
 		err := s.runOnConnection(replica, func(conn *sqlclient.Conn) error {
 			_, err := conn.Exec("INSERT INTO markers VALUES (0, 0)")
@@ -194,7 +197,7 @@ func (s *simulation) verifyEvidence(holder cluster.Node, alarm alarmstore.Alarm)
 // recoverFromFork requires that every replica node ends with the surviving marker and without the abandoned ones.
 func (s *simulation) recoverFromFork(r *fault.Round, forked fork) {
 	nodes := s.listRunningPartyNodes()
-	recovery := s.prepareRecovery(forked.survivors, governance.RecoveryOptions{Lifetime: governance.DefaultRecoveryLifetime, AllowDataLoss: true})
+	recovery := s.prepareRecovery("log", forked.survivors, governance.RecoveryOptions{Lifetime: governance.DefaultRecoveryLifetime, AllowDataLoss: true})
 	interrupted := s.getMachine(r.DrawNodes(nodes, 1)[0])
 	if interrupted == recovery.survivor {
 		s.restartDuring(r, nodes, func() { s.executeRecovery(recovery) })

@@ -14,6 +14,7 @@ func (s *simulation) listLinkFaults() []fault.Kind {
 		{Name: "stalled connections", LongShare: 0.5, Inject: s.stallConnections},
 		{Name: "reset connections", Inject: s.resetConnections},
 		{Name: "partition between two nodes or parties", LongShare: 0.5, Inject: s.cutSingleLinks},
+		{Name: "partition between a party and the log leader", LongShare: 0.5, Inject: s.cutPartyFromLeader},
 	}
 }
 
@@ -55,6 +56,15 @@ func (s *simulation) cutSingleLinks(r *fault.Round) any {
 	s.partition(left, right)
 	r.MarkImpaired(slices.Concat(left, right)...)
 	return fmt.Sprint(left, " and ", right)
+}
+
+// cutPartyFromLeader does not impair the party, which can connect through another log node.
+func (s *simulation) cutPartyFromLeader(r *fault.Round) any {
+	r.RecoverNow()
+	party, leader := fault.DrawElement(r.Random, r.Network.ListParties()), r.FindLeader()
+	s.partition(cluster.ListNames(s.GetManifest().ListPartyNodes(party)), leader)
+	r.MarkImpaired(leader...) // A further fault of another log node can leave the party without a majority.
+	return fmt.Sprint(party, " and ", leader)
 }
 
 // partition lasts until the end of the round, or until Heal.

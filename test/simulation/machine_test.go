@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/role/ordering"
 	"github.com/vinterhall/vinterdb/internal/role/replica"
 	"github.com/vinterhall/vinterdb/internal/role/verifier"
@@ -46,10 +47,13 @@ type machine struct {
 // A goroutine cannot be killed. So a killed process loses its sockets and its log, the machine continues with a
 // copy of the disks, and the process shuts down on the originals, where nothing can observe it.
 type process struct {
+	machine     *machine
 	sockets     *memnet.Stack
 	requestStop context.CancelFunc
 	exited      chan struct{}
 	logFile     *os.File
+	// endpoint is that of the role's latest start.
+	endpoint atomic.Pointer[transport.Endpoint]
 
 	isKilled, isExitExpected atomic.Bool
 }
@@ -73,6 +77,11 @@ func (m *machine) getDisk() *memdisk.Disk {
 	return m.disk
 }
 
+// clone returns a stopped machine with the same node and a copy of the disk.
+func (m *machine) clone() *machine {
+	return &machine{Node: m.Node, config: m.config, network: m.network, disk: m.getDisk().Clone(), volatileDisk: memdisk.New()}
+}
+
 // getOperatorConfig returns the configuration for a command that acts for the node. No fault affects its connections.
 func (m *machine) getOperatorConfig() nodeconfig.Config {
 	config := m.config
@@ -92,7 +101,7 @@ func (m *machine) startProcess() error {
 	}
 	m.network.SetSilent(m.Name, false)
 	ctx, requestStop := context.WithCancel(context.Background())
-	p := &process{sockets: m.network.NewStack(m.Name), requestStop: requestStop, exited: make(chan struct{}), logFile: logFile}
+	p := &process{machine: m, sockets: m.network.NewStack(m.Name), requestStop: requestStop, exited: make(chan struct{}), logFile: logFile}
 	m.process = p
 	config := m.config
 	config.Machine = nodeconfig.Machine{
@@ -109,7 +118,10 @@ func (m *machine) startProcess() error {
 		defer close(p.exited)
 		defer logFile.Close()
 		logger := slog.New(slog.NewTextHandler(p, &slog.HandlerOptions{Level: config.LogLevel}))
-		err := node.RunWithConfig(ctx, config, logger, m.Role, roleFuncs[m.Role])
+		err := node.RunWithConfig(ctx, config, logger, m.Role, func(ctx context.Context, runtime *node.Runtime) error {
+			p.endpoint.Store(runtime.Endpoint)
+			return roleFuncs[m.Role](ctx, runtime)
+		})
 		logger.Info("exited", "error", err)
 		if m.killProcess(p) && !p.isExitExpected.Load() {
 			m.network.handleExit(m.Node, fmt.Sprintf("the error %q", err))

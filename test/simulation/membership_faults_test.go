@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
-	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/tool/governance"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/test/fault"
@@ -22,7 +21,7 @@ const maxPartyCount = 4
 func (s *simulation) listMembershipFaults() []fault.Kind {
 	return []fault.Kind{
 		{Name: "key rotation", Inject: s.newChangeSeries(s.rotateKeys)},
-		{Name: "log node replacement", Inject: s.newChangeSeries(s.replaceLogNode)},
+		{Name: "log node replacement", Inject: s.newChangeSeries(s.replaceRandomLogNode)},
 		{Name: "recovery of a lost log", Inject: s.newChangeSeries(s.recoverLostLog)},
 		{Name: "admission", Inject: s.admitParty},
 	}
@@ -35,7 +34,7 @@ func (s *simulation) newChangeSeries(firstChange func(*fault.Round)) func(*fault
 		lateNames := s.stopLateNodes(r)
 		for index := range fault.DrawElement(r.Random, []int{1, 1, 2, 3}) {
 			s.synchronizeNodes(s.listRunningPartyNodes())
-			if change := fault.DrawElement(r.Random, []func(*fault.Round){s.rotateKeys, s.replaceLogNode, s.replaceLogNode}); index == 0 {
+			if change := fault.DrawElement(r.Random, []func(*fault.Round){s.rotateKeys, s.replaceRandomLogNode, s.replaceRandomLogNode}); index == 0 {
 				firstChange(r)
 			} else {
 				change(r)
@@ -88,25 +87,17 @@ func (s *simulation) drawRunningVerifier(r *fault.Round) *machine {
 	return s.getMachine(r.DrawNodes(s.listRunning(proof.RoleVerifier), 1)[0])
 }
 
-// replaceLogNode gives the successor its predecessor's name. The predecessor ends before the change, or once the successor is ready.
-func (s *simulation) replaceLogNode(r *fault.Round) {
-	s.waitForStatuses(r.Network.ListNodes(proof.RoleLog), func(status httpapi.Status) bool { return status.Ready })
-	predecessor, through := s.getMachine(r.DrawNodes(r.Network.ListNodes(proof.RoleLog), 1)[0]), s.drawRunningVerifier(r)
-	created := s.createLogNode(predecessor.Name)
-	proposal := s.createProposal(through, governance.BuildLogNodeReplacement, predecessor.Name, created.getDescriptorPath())
-	predecessor.getProcess().isExitExpected.Store(true)
-	if r.Random.IntN(2) == 0 {
-		predecessor.kill()
-	}
-	r.LogEvent("replacing %s, with running=%t", predecessor.Name, s.IsRunning(predecessor.Name))
+// replaceRandomLogNode kills the predecessor before the change half of the time.
+func (s *simulation) replaceRandomLogNode(r *fault.Round) {
+	predecessor := s.getMachine(r.DrawNodes(r.Network.ListNodes(proof.RoleLog), 1)[0])
 	others := slices.DeleteFunc(r.Network.ListNodes(proof.RoleLog), func(member cluster.Node) bool { return member.Name == predecessor.Name })
-	s.restartDuring(r, others, func() { s.submitProposal(through, proposal) })
-	successor := s.newMachines(created)[0]
-	s.setMachines(successor)
-	s.startAddedNode(successor, proposal)
-	s.waitForStatuses(r.Network.ListNodes(proof.RoleLog), func(status httpapi.Status) bool { return status.Ready })
-	predecessor.kill()
-	s.Statistics.AddCount("log node replacements", 1)
+	s.replaceLogNode(predecessor, s.drawRunningVerifier(r), func(submit func()) {
+		if r.Random.IntN(2) == 0 {
+			r.LogEvent("%s is lost", predecessor.Name)
+			predecessor.kill()
+		}
+		s.restartDuring(r, others, submit)
+	})
 }
 
 // recoverLostLog loses no acknowledged transaction, because the command refuses a ledger that is not the longest.
@@ -116,7 +107,7 @@ func (s *simulation) recoverLostLog(r *fault.Round) {
 	time.Sleep(time.Second)
 	r.SleepUpTo(3 * time.Second)
 	running := s.listRunningPartyNodes()
-	recovery := s.prepareRecovery(s.listRunning(proof.RoleVerifier), governance.RecoveryOptions{Lifetime: governance.DefaultRecoveryLifetime})
+	recovery := s.prepareRecovery("log", s.listRunning(proof.RoleVerifier), governance.RecoveryOptions{Lifetime: governance.DefaultRecoveryLifetime})
 	s.restartDuring(r, running, func() { s.executeRecovery(recovery) })
 	s.waitForEpoch(running, recovery.epoch)
 }

@@ -199,15 +199,15 @@ func (n *network) addProcess(p *process) {
 
 // shutDown requires every process to end, also those that were killed earlier.
 func (n *network) shutDown() {
-	for _, m := range n.machines {
-		m.kill()
+	for _, p := range n.processes {
+		p.machine.kill()
 	}
 	time.Sleep(shutdownTimeout)
 	for _, p := range n.processes {
 		select {
 		case <-p.exited:
 		default:
-			n.t.Errorf("a process of %s has not ended %v after it lost its sockets and was asked to", p.logFile.Name(), shutdownTimeout)
+			n.t.Errorf("a process of %s has not ended %v after it lost its sockets and was asked to", p.machine.Name, shutdownTimeout)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"crypto/ed25519"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -89,6 +90,35 @@ func (s *simulation) rotateKey(name string) {
 	s.Statistics.AddCount("key rotations", 1)
 }
 
+// replaceLogNode gives the successor its predecessor's name, and stops the predecessor once the successor is ready.
+// It passes the submission to runSubmission.
+func (s *simulation) replaceLogNode(predecessor, through *machine, runSubmission func(submit func())) {
+	s.t.Helper()
+	s.LogEvent("replacing %s", predecessor.Name)
+	isReady := func(status httpapi.Status) bool { return status.Ready }
+	s.waitForStatuses(s.Network.ListNodes(proof.RoleLog), isReady)
+	s.synchronizeNodes(s.listRunningPartyNodes())
+	created := s.createLogNode(predecessor.Name)
+	proposal := s.createProposal(through, governance.BuildLogNodeReplacement, predecessor.Name, created.getDescriptorPath())
+	predecessor.getProcess().isExitExpected.Store(true)
+	runSubmission(func() { s.submitProposal(through, proposal) })
+	successor := s.newMachines(created)[0]
+	s.setMachines(successor)
+	s.startAddedNode(successor, proposal)
+	s.waitForStatuses(s.Network.ListNodes(proof.RoleLog), isReady)
+	predecessor.kill()
+	s.Statistics.AddCount("log node replacements", 1)
+}
+
+// writeMembershipFile returns the path of a current membership file.
+func (s *simulation) writeMembershipFile() (path string) {
+	changes, err := governance.FetchHistory(s.t.Context(), s.getMachine("party1-verifier").getOperatorConfig())
+	require.NoError(s.t, err)
+	path = filepath.Join(s.directory, "current.membership")
+	require.NoError(s.t, governance.ReplaceDocument(path, changes.MembershipFile))
+	return path
+}
+
 // logRecovery is an approved recovery, with the machines of its log nodes.
 type logRecovery struct {
 	*governance.Proposal
@@ -98,11 +128,11 @@ type logRecovery struct {
 }
 
 // prepareRecovery continues the branch of the first of candidates that the command accepts. It fills the new log nodes' disks,
-// but starts nothing.
-func (s *simulation) prepareRecovery(candidates []cluster.Node, options governance.RecoveryOptions) (recovery logRecovery) {
+// but does not start them.
+func (s *simulation) prepareRecovery(logNamePrefix string, candidates []cluster.Node, options governance.RecoveryOptions) (recovery logRecovery) {
 	var organizations []organization
 	for number := range s.plan.logNodeCount {
-		created := s.createLogNode(fmt.Sprint("log", number+1))
+		created := s.createLogNode(fmt.Sprint(logNamePrefix, number+1))
 		organizations, recovery.logNodes = append(organizations, created), append(recovery.logNodes, s.newMachines(created)...)
 	}
 	clustertest.WaitUntil(s.t, func() (err error) {
@@ -111,16 +141,17 @@ func (s *simulation) prepareRecovery(candidates []cluster.Node, options governan
 		return err
 	})
 	s.approveByAll(recovery.Proposal)
-	recovery.epoch = 1 + s.Network.WaitForStatus(recovery.survivor.Name, func(httpapi.Status) bool { return true }).Epoch
-	source := recovery.survivor.config
-	source.Machine.FS = recovery.survivor.getDisk().Clone().NewSynchronousView()
+	recovery.epoch = 1 + s.getStatus(recovery.survivor.Name).Epoch
+	require.NoError(s.t, recovery.survivor.stop())
+	source := recovery.survivor.getOperatorConfig()
 	for _, logNode := range recovery.logNodes {
 		require.NoError(s.t, ordering.RebuildDataDirectory(s.t.Context(), logNode.getOperatorConfig(), source, &recovery.Change, func(proof.Height) {}))
 	}
+	require.NoError(s.t, recovery.survivor.startProcess())
 	return recovery
 }
 
-// executeRecovery makes the new log nodes those of the manifest. It leaves their predecessors as they are.
+// executeRecovery adds the new log nodes to the manifest, in place of those with their names. It stops no node.
 func (s *simulation) executeRecovery(recovery logRecovery) {
 	s.LogEvent("recovering at height=%d of %s", recovery.Change.Action.RecoverFork.SurvivingHeight, recovery.survivor.Name)
 	s.setMachines(recovery.logNodes...)

@@ -36,6 +36,9 @@ func drawPlan(seed uint64) plan {
 	p.siteRoundTrip = fault.DrawElement(random, []time.Duration{2, 10, 30, 80}) * time.Millisecond
 	p.historyRetention = fault.DrawElement(random, []nodeconfig.Retention{nodeconfig.RetainAll, nodeconfig.Retention(time.Second)})
 	p.workload = fault.Workload{UsesConstraints: random.IntN(2) == 0, AddedThinkTime: 300 * time.Millisecond}
+	if random.IntN(5) == 0 {
+		p.workload.ItemClientCount = 2
+	}
 	return p
 }
 

@@ -25,9 +25,9 @@ import (
 
 var (
 	firstSeed   = flag.Uint64("seed", 1, "first seed")
-	seedCount   = flag.Uint64("seeds", 12, "number of seeds")
+	seedCount   = flag.Uint64("seeds", 16, "number of seeds")
 	runDuration = flag.Duration("duration", 0, "start further seeds until this time has passed")
-	faultCount  = flag.Int("faults", 10, "number of faults per seed")
+	faultCount  = flag.Int("faults", 8, "number of faults per seed")
 	kindPattern = flag.String("kinds", "", "regular expression that selects the kinds of faults by name")
 	threadCount = flag.Int("threads", 1, "GOMAXPROCS of each seed")
 	logLevel    = new(slog.Level)
@@ -43,7 +43,7 @@ const statisticsFileName = "statistics.json"
 // of shared compressors belong to the first virtual clock that uses them.
 func TestGuaranteesHoldInSimulation(t *testing.T) {
 	if *seedDirectory != "" {
-		runSeed(t, func(s *simulation) {
+		runSeed(t, drawPlan(*firstSeed), func(s *simulation) {
 			kinds := s.selectKinds(regexp.MustCompile(*kindPattern))
 			// Consecutive seeds start with different kinds, so that the default number of them covers all.
 			const firstKindCount = 3
@@ -52,6 +52,7 @@ func TestGuaranteesHoldInSimulation(t *testing.T) {
 				firstKinds = append(firstKinds, kinds[(s.plan.seed*firstKindCount+index)%uint64(len(kinds))])
 			}
 			s.InjectFaults(s.plan.newRandom(streamFaults), firstKinds, kinds, *faultCount)
+			s.CheckHistory(*seedDirectory)
 		})
 		return
 	}
@@ -80,7 +81,7 @@ func runSeedProcess(t *testing.T, testName string, seed uint64, totals *fault.St
 		}
 	})
 	command := exec.Command(os.Args[0], append(arguments, "-test.v", "-test.run=^"+testName+"$", "-seed-directory="+directory)...)
-	command.Env, command.SysProcAttr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *threadCount)), cluster.NewChildAttributes()
+	command.Env, command.SysProcAttr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *threadCount), "TMPDIR="+directory), cluster.NewChildAttributes()
 	output, err := command.CombinedOutput()
 	totals.AddCount("seeds", 1)
 	if err != nil {
@@ -106,22 +107,24 @@ type simulation struct {
 	lastMarkerID int64
 }
 
-// runSeed starts the network of -seed, calls injectFaults and checks the history. synctest fails the test if a
+// runSeed starts the network and calls runScenario. synctest fails the test if a
 // goroutine of any node is left after that.
-func runSeed(t *testing.T, injectFaults func(*simulation)) {
-	planned, statistics := drawPlan(*firstSeed), fault.NewStatistics()
+func runSeed(t *testing.T, planned plan, runScenario func(*simulation)) {
+	statistics := fault.NewStatistics()
 	t.Log(planned)
 	cryptotest.SetGlobalRandom(t, planned.seed)
 	clock := &watchdog{outputDirectory: *seedDirectory}
 	go clock.watchTicks(t.Context())
 	synctest.Test(t, func(t *testing.T) {
 		go clock.countTicks(t.Context())
+		if isDeterministic {
+			go collectGarbageWhileIdle(t.Context())
+		}
 		n := newNetwork(t, planned, *seedDirectory)
 		s := &simulation{Session: fault.NewSession(t, n, planned.workload, statistics), network: n}
 		_, err := s.Network.Dial("party1-replica1").Exec("CREATE TABLE markers (id BIGINT PRIMARY KEY, repetitions BIGINT NOT NULL)")
 		require.NoError(t, err)
-		injectFaults(s)
-		s.CheckHistory(*seedDirectory)
+		runScenario(s)
 		statistics.AddCount("virtual seconds", int(s.GetElapsed().Seconds()))
 	})
 	content, err := json.Marshal(statistics)
@@ -130,7 +133,8 @@ func runSeed(t *testing.T, injectFaults func(*simulation)) {
 }
 
 func (s *simulation) selectKinds(pattern *regexp.Regexp) []fault.Kind {
-	kinds := slices.Concat(fault.CommonKinds, s.listLinkFaults(), s.listDiskFaults(), s.listMembershipFaults(), s.listForkFaults())
+	kinds := slices.Concat(fault.CommonKinds, s.listLinkFaults(), s.listDiskFaults(), s.listOutageFaults(),
+		s.listMembershipFaults(), s.listForkFaults(), s.listDishonestPartyFaults())
 	kinds = slices.DeleteFunc(kinds, func(kind fault.Kind) bool { return !pattern.MatchString(kind.Name) })
 	require.NotEmpty(s.t, kinds, "-kinds=%s matches no kind of fault", pattern)
 	return kinds

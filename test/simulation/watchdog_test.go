@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"testing/synctest"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
@@ -43,6 +45,15 @@ type watchdog struct {
 func (w *watchdog) countTicks(ctx context.Context) {
 	for notify.Sleep(ctx, virtualTickInterval) == nil {
 		w.tickCount.Add(1)
+	}
+}
+
+// collectGarbageWhileIdle replaces the concurrent collector, whose timing would reorder goroutines. It runs on the virtual clock.
+func collectGarbageWhileIdle(ctx context.Context) {
+	debug.SetGCPercent(-1)
+	for notify.Sleep(ctx, time.Second) == nil {
+		synctest.Wait()
+		runtime.GC()
 	}
 }
 

@@ -8,38 +8,28 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/dev/dishonest"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/role/verifier"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
-// The party replaces its newest stored countersignature with one for another state, and its unmodified
-// verifier publishes that.
 func TestLyingVerifierIsNamed(t *testing.T) {
-	const dishonestVerifier, entrySize = "party3-verifier", 232
+	const dishonestVerifier = "party3-verifier"
 	n := startNetwork(t, cluster.Options{})
 	n.startLoad()
 	n.StopNodes(dishonestVerifier)
-	path := filepath.Join(n.GetNode(dishonestVerifier).DataDirectory, "countersignatures")
-	content, err := os.ReadFile(path)
-	require.NoError(t, err)
-	entry := content[len(content)-entrySize:]
-	reader := canon.NewReader(entry)
-	signature := proof.ReadCountersignature(&reader)
-	signature.ResultRoot[0] ^= 1
 	privateKey, err := secretfile.LoadKey(n.GetKeyFile(dishonestVerifier))
 	require.NoError(t, err)
-	copy(entry, signature.Sign(n.Genesis.NetworkID(), signature.Node, privateKey).Append(nil))
-	content = durable.AppendChecksum(content[:len(content)-durable.ChecksumSize], len(content)-entrySize)
-	require.NoError(t, os.WriteFile(path, content, 0o600))
+	forgedHeight, err := dishonest.ForgeCountersignature(vfs.Default, n.GetNode(dishonestVerifier).DataDirectory, n.Genesis.NetworkID(), privateKey)
+	require.NoError(t, err)
 
 	require.NoError(t, n.StartNode(dishonestVerifier))
 	for _, alarm := range n.waitForAlarms(n.listPartyNodes(), alarmstore.KindWrongState) {
@@ -51,7 +41,7 @@ func TestLyingVerifierIsNamed(t *testing.T) {
 	// The verifier itself notices the contradiction and signs nothing on top of it.
 	n.waitForAlarms([]string{dishonestVerifier}, alarmstore.KindCorruptState)
 	status := n.WaitForStatus(dishonestVerifier, func(status httpapi.Status) bool { return status.Height >= height })
-	require.Equal(t, signature.LastHeight, status.CountersignedHeight)
+	require.Equal(t, forgedHeight, status.CountersignedHeight)
 }
 
 // editStoredPrices replaces the price in every file under directory that has it.

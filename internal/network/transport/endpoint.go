@@ -172,6 +172,19 @@ func (endpoint *Endpoint) Handle(service string, handler Handler) {
 	endpoint.setHandler(serviceKey{service, false}, handler)
 }
 
+// ListServices returns the sorted names that Handle has registered.
+func (endpoint *Endpoint) ListServices() (names []string) {
+	endpoint.mutex.Lock()
+	defer endpoint.mutex.Unlock()
+	for service := range endpoint.handlers {
+		if !service.isOpen {
+			names = append(names, service.name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 func (endpoint *Endpoint) setHandler(service serviceKey, handler Handler) {
 	endpoint.mutex.Lock()
 	defer endpoint.mutex.Unlock()

@@ -31,7 +31,8 @@ func (alarm Alarm) isWithin(start, end time.Duration) bool {
 
 func (c *checker) matchesMisbehavior(alarm Alarm) bool {
 	return slices.ContainsFunc(c.Misbehaviors, func(misbehavior Misbehavior) bool {
-		return misbehavior.AlarmKind == alarm.Kind && alarm.isWithin(misbehavior.Start, misbehavior.End)
+		return misbehavior.AlarmKind == alarm.Kind && strings.HasPrefix(alarm.Subject, misbehavior.SubjectPrefix) &&
+			alarm.isWithin(misbehavior.Start, misbehavior.End)
 	})
 }
 

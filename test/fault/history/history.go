@@ -201,8 +201,9 @@ type Damage struct {
 	Start, End time.Duration
 }
 
-// Misbehavior justifies alarms of one kind, from a node's first dishonest act until the network has recovered and its alarms have been read.
+// Misbehavior justifies alarms of one kind, from a node's first dishonest act. An End of 0 is set once the network
+// has recovered and its alarms have been read.
 type Misbehavior struct {
-	AlarmKind  string
-	Start, End time.Duration
+	AlarmKind, SubjectPrefix string
+	Start, End               time.Duration
 }

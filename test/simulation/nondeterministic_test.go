@@ -1,0 +1,5 @@
+//go:build !vinterdb_deterministic
+
+package simulation
+
+const isDeterministic = false
