@@ -28,6 +28,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | Transactions | [origin-transactions](origin-transactions.md) | Read sets, deferred operations and snapshot refresh |
 | | [hot-rows](hot-rows.md) | Leases or backoff for contended rows |
 | | [contention](contention.md) | Write slots, column locks and retries at wide-area distances |
+| | [row-locks](row-locks.md) | Leases as the only locks across nodes |
 | | [range-conflicts](range-conflicts.md) | Why `oltp_read_write` aborts, and what limits it |
 | | [application-sql](application-sql.md) | Where `tpcc`, `oltp_read_write` and ORMs spend their time; slots per table and busy polling |
 | | [read-your-writes](read-your-writes.md) | Reads across a party's replica nodes |

@@ -129,7 +129,7 @@ type snapshotFinder struct {
 // lockFoundRow locks the row at primaryKey if the current lookup has a locking clause.
 func (finder *snapshotFinder) lockFoundRow(schema *table.Schema, primaryKey []byte) {
 	if lookup := finder.current; lookup != nil && (lookup.IsLocked || lookup.IsShareLocked) {
-		finder.transaction.ExcludeClaimsOfSource(RowAccess{Schema: schema, Key: primaryKey}, !lookup.IsLocked)
+		finder.transaction.AddPassiveLock(RowAccess{Schema: schema, Key: primaryKey}, !lookup.IsLocked)
 	}
 }
 

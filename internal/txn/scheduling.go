@@ -12,8 +12,8 @@ import (
 // maxScheduledWrites is the most writes that are reported to the Scheduler. A larger transaction reports none.
 const maxScheduledWrites = 256
 
-// MaxClaimExclusions is the number of locks from which Ticket.ExcludeClaims adds none. It keeps one transaction from filling its node's report to the leader.
-const MaxClaimExclusions = 4096
+// MaxRowLocks is the most rows of one table that a transaction locks singly. Beyond that, it locks the table.
+const MaxRowLocks = 4096
 
 // ErrLocked is returned under LockOrFail for a row that another transaction has locked.
 var ErrLocked = errors.New("a row is locked by another transaction and NOWAIT is set")
@@ -48,8 +48,6 @@ type LockRequest struct {
 	Count int
 	// Selection is nil, or is equal on all nodes for the queries that compete for the first rows of the same range.
 	Selection []byte
-	// IsContinuation says that the statement has made an earlier request.
-	IsContinuation bool
 }
 
 // Progress describes the running statement of a transaction.
@@ -67,15 +65,12 @@ type Scheduler interface{ NewTicket() Ticket }
 type Ticket interface {
 	// LockRows returns the rows that it locked, once this node has applied their previous holders' commits.
 	LockRows(ctx context.Context, progress Progress, request LockRequest) ([]RowAccess, error)
-	// ExcludeClaims locks a row against other transactions' NOWAIT and SKIP LOCKED. It neither waits nor makes a transaction wait,
+	// AddPassiveLock locks a row against NOWAIT and SKIP LOCKED on this node. It neither waits nor makes a transaction wait,
 	// and does not retain row.Key.
-	ExcludeClaims(row RowAccess, isShared bool)
-	// ExcludeClaimsOfWrite is ExcludeClaims for a written row. The first of these are exempt from MaxClaimExclusions.
-	ExcludeClaimsOfWrite(row RowAccess)
-	// ExcludeClaimsOfSource is ExcludeClaims for a row that a write statement reads. MaxClaimExclusions applies to these separately.
-	ExcludeClaimsOfSource(row RowAccess, isShared bool)
-	// CanExcludeClaims reports whether the ticket has locked fewer than MaxClaimExclusions rows: source rows if isSource, or else other rows.
-	CanExcludeClaims(isSource bool) bool
+	AddPassiveLock(row RowAccess, isShared bool)
+	// LockTable is a shared passive lock of all rows.
+	LockTable(id table.ID)
+	HasTableLock(id table.ID) bool
 	// PlanReads reports whether reads would probably conflict, unless they are repeated after WaitForReads. It does not retain the slice.
 	PlanReads(progress Progress, reads []RowAccess) bool
 	WaitForReads(ctx context.Context) error
@@ -108,33 +103,35 @@ func (transaction *Transaction) LockRows(ctx context.Context, request LockReques
 	return locked, transaction.Refresh()
 }
 
-// CanExcludeClaims reports whether further rows that are read should be passed to ExcludeClaims. An autocommit write locks none.
-func (transaction *Transaction) CanExcludeClaims(isSource bool) bool {
-	return transaction.options.Scheduler != nil && !transaction.options.IsAutocommit && (transaction.ticket == nil || transaction.ticket.CanExcludeClaims(isSource))
+// takesPassiveLocks is false for an autocommit statement, whose locks nobody could observe after it.
+func (transaction *Transaction) takesPassiveLocks() bool {
+	return transaction.options.Scheduler != nil && !transaction.options.IsAutocommit
 }
 
-// ExcludeClaimsOfSource calls Ticket.ExcludeClaimsOfSource if CanExcludeClaims allows it.
-func (transaction *Transaction) ExcludeClaimsOfSource(row RowAccess, isShared bool) {
-	if transaction.CanExcludeClaims(true) {
-		transaction.getTicket().ExcludeClaimsOfSource(row, isShared)
+// NeedsPassiveLocks reports whether AddPassiveLock has an effect on further rows of a table.
+func (transaction *Transaction) NeedsPassiveLocks(id table.ID) bool {
+	return transaction.takesPassiveLocks() && (transaction.ticket == nil || !transaction.ticket.HasTableLock(id))
+}
+
+// AddPassiveLock calls Ticket.AddPassiveLock.
+func (transaction *Transaction) AddPassiveLock(row RowAccess, isShared bool) {
+	if transaction.takesPassiveLocks() {
+		transaction.getTicket().AddPassiveLock(row, isShared)
 	}
 }
 
-// ExcludeClaims calls Ticket.ExcludeClaims for each of rows.
-func (transaction *Transaction) ExcludeClaims(rows []RowAccess, isShared bool) {
-	if transaction.options.Scheduler == nil {
-		return
-	}
-	for _, row := range rows {
-		transaction.getTicket().ExcludeClaims(row, isShared)
+// LockTable calls Ticket.LockTable.
+func (transaction *Transaction) LockTable(id table.ID) {
+	if transaction.takesPassiveLocks() {
+		transaction.getTicket().LockTable(id)
 	}
 }
 
-// ExcludeClaimsOfWrites calls Ticket.ExcludeClaimsOfWrite for the rows that were updated or deleted since savepoint.
-func (transaction *Transaction) ExcludeClaimsOfWrites(savepoint Savepoint) {
+// LockWrittenRows adds passive locks of the rows that were updated or deleted since savepoint.
+func (transaction *Transaction) LockWrittenRows(savepoint Savepoint) {
 	for _, write := range transaction.writes[min(savepoint.writeCount, len(transaction.writes)):] {
-		if write.row.base != nil && transaction.options.Scheduler != nil {
-			transaction.getTicket().ExcludeClaimsOfWrite(RowAccess{Schema: write.table.schema, Key: write.row.key})
+		if write.row.base != nil {
+			transaction.AddPassiveLock(RowAccess{Schema: write.table.schema, Key: write.row.key}, false)
 		}
 	}
 }

@@ -7,4 +7,4 @@
 - **Cause:** A node's report to the leader and a transaction's 4,096 locks were both filled in arrival order.
 - **Fix:** A transaction's first 256 written rows are always locked. In a full report, these and its first 256 locks replace the further locks of any transaction. [The limits](claims-ignore-rows-beyond-lock-limit.md) remain.
 - **Cost:** Other nodes ignore a replaced lock until the report has room again.
-- **Test:** `TestBulkLocksDoNotHideASingleLockFromOtherNodes` and `TestLargeSelectionLeavesLocksForWrites` in `test/replica`. The original reproduction passes.
+- **Test:** `TestLargeSelectionLeavesLocksForWrites` in `test/replica`. The lock reports are [deleted](../row-locks.md).

@@ -7,4 +7,4 @@
 - **Cause:** The unreleased [precedence in a full report](bulk-locks-hide-other-locks.md) lasted until a row had no lock at all.
 - **Fix:** A row loses its precedence when only bulk locks remain.
 - **Cost:** None.
-- **Test:** `TestRowLosesItsPrecedenceWithItsLastOrdinaryLock` in `internal/party/contention/claim_test.go` and `TestFullReportReplacesARowThatHasOnlyBulkLocksLeft` in `internal/network/lease/claims_test.go`.
+- **Test:** None. The lock reports are [deleted](../row-locks.md).

@@ -7,4 +7,4 @@
 - **Cause:** An upgrade of a shared or bulk lock adds a second lock, and the unreleased [limit of 4,096](claims-ignore-rows-beyond-lock-limit.md) counted locks.
 - **Fix:** The limit counts only a transaction's first lock of each row.
 - **Cost:** A transaction can hold several locks for each of its 4,096 rows.
-- **Test:** `TestUpgradedLocksCountAsOneRow` in `internal/party/contention/claim_test.go`.
+- **Test:** `TestLocksEscalateToTheTableBeyondMaxRowLocks` in `internal/party/contention`.

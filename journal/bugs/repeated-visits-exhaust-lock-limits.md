@@ -7,4 +7,4 @@
 - **Cause:** `findLockedRows` and `ExcludeClaimsOfWrite` counted calls instead of rows.
 - **Fix:** Both count distinct rows. A row's lock covers the columns of all its visits.
 - **Cost:** The run that lists the rows of such a join no longer stops after 4,096 visits, and the query now waits if they are at most 64.
-- **Test:** `TestRepeatedVisitsOfARowCountAsOneLock` in `test/replica/source_locks_test.go` and `TestRepeatedWritesOfARowCountAsOneLock` in `internal/party/contention/claim_test.go`.
+- **Test:** `TestRepeatedVisitsOfARowCountAsOneLock` in `test/replica`, and `TestLocksEscalateToTheTableBeyondMaxRowLocks` in `internal/party/contention`.

@@ -7,4 +7,4 @@
 - **Cause:** The 30 s for which a party can hold a row counted from the first refusal, or from the first of a series of leases, and no release reset them.
 - **Fix:** A lease's age counts from its own grant. While refusals are recorded, the leader also polls at random times and forgets those whose row is free, 2 s or more after the last one. A reported release alone cannot reset the count, because a dishonest node could then lock the row only for each poll.
 - **Cost:** About one poll per second while a row that was refused to another party stays locked. Claims that are a few seconds apart and all meet a lock for 30 s still take the row, as the bound requires.
-- **Test:** `TestShortLocksDoNotAddUpToClaimTimeout` and `TestNewLeaseRefusesAClaimAfterEarlierLeasesOfItsParty` in `internal/network/lease/claims_test.go`. The original reproduction passes.
+- **Test:** `TestFrequentShortLocksDoNotAddUpToClaimTimeout` in `internal/network/lease`. The lock reports are [deleted](../row-locks.md).

@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,13 +8,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 )
 
-func TestClaimRefusesARowThatAnotherNodeHasLocked(t *testing.T) {
+func TestClaimRefusesARowThatAnotherNodeHasClaimed(t *testing.T) {
 	const query = "SELECT id FROM jobs ORDER BY id LIMIT 1 FOR UPDATE"
 	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 1, ReplicaCount: 2, LogNodeCount: 1}})
 	holder, claimant := network.Dial("party1-replica1", sqlclient.Options{}), network.Dial("party1-replica2", sqlclient.Options{})
@@ -23,7 +21,7 @@ func TestClaimRefusesARowThatAnotherNodeHasLocked(t *testing.T) {
 
 	checkClaims := func(startStatement string) error {
 		require.NoError(t, executeAll(claimant, "ROLLBACK", startStatement))
-		require.NoError(t, executeAll(holder, "BEGIN", query))
+		require.NoError(t, executeAll(holder, "BEGIN", query+" SKIP LOCKED"))
 		if err := executeAll(claimant, query+" NOWAIT"); sqlclient.GetErrorNumber(err) != 3572 {
 			return fmt.Errorf("after %q: expected error 3572, actual: %w", startStatement, err)
 		}
@@ -33,8 +31,7 @@ func TestClaimRefusesARowThatAnotherNodeHasLocked(t *testing.T) {
 		require.NoError(t, executeAll(holder, "ROLLBACK"))
 		return executeAll(claimant, query+" NOWAIT")
 	}
-	// The nodes may not have connected to the lease server yet, and one misses a poll if it stalls for lease.PollTimeout.
-	// The periodic reports alone cannot pass roundCount consecutive rounds.
+	// The nodes may not have connected to the lease server yet.
 	const roundCount = 15
 	startStatements := []string{"BEGIN", "START TRANSACTION READ ONLY", "SET autocommit = 1"}
 	clustertest.WaitUntil(t, func() (err error) {
@@ -82,30 +79,17 @@ func TestClaimRefusesRowsOfWritesSharedLocksAndLargeSelections(t *testing.T) {
 	assertLocked(holder, "two shared locks")
 
 	require.NoError(t, executeAll(holder, "SELECT COUNT(*) FROM jobs FOR UPDATE"))
-	var violation error
-	if executeAll(claimant, fmt.Sprintf(claim, 5000)) == nil {
-		violation = errors.New("NOWAIT returned row 5000 of another transaction's FOR UPDATE")
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/claims-ignore-rows-beyond-lock-limit.md", violation)
+	require.EqualValues(t, 3572, sqlclient.GetErrorNumber(executeAll(claimant, fmt.Sprintf(claim, 5000))), "the last row of a large FOR UPDATE")
 }
 
-func TestBulkLocksDoNotHideASingleLockFromOtherNodes(t *testing.T) {
+func TestClaimAcceptsItsOwnLockBeforeARemoteLock(t *testing.T) {
 	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 1, ReplicaCount: 2, LogNodeCount: 1}})
-	holder, claimant := network.Dial("party1-replica1", sqlclient.Options{}), network.Dial("party1-replica2", sqlclient.Options{})
-	createJobs(t, holder)
-	waitUntilLocked := func(id int) {
-		clustertest.WaitUntil(t, func() error {
-			if err := executeAll(claimant, fmt.Sprintf("SELECT id FROM jobs WHERE id = %d FOR UPDATE NOWAIT", id)); sqlclient.GetErrorNumber(err) != 3572 {
-				return fmt.Errorf("id=%d: expected error 3572, actual: %w", id, err)
-			}
-			return nil
-		})
+	first, second := network.Dial("party1-replica1", sqlclient.Options{}), network.Dial("party1-replica2", sqlclient.Options{})
+	require.NoError(t, executeAll(first, "CREATE TABLE jobs (id INT PRIMARY KEY, state INT)", "INSERT INTO jobs VALUES (1, 0)", "BEGIN", "UPDATE jobs SET state = 1"))
+	require.NoError(t, executeAll(second, "BEGIN", "SELECT * FROM jobs FOR UPDATE"))
+	for _, option := range []string{"NOWAIT", "SKIP LOCKED"} {
+		id, err := first.QueryInt("SELECT id FROM jobs FOR UPDATE " + option)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, id)
 	}
-	for firstID := 1; firstID < lastJobID; firstID += 5000 {
-		reader := network.Dial("party1-replica1", sqlclient.Options{})
-		require.NoError(t, executeAll(reader, "BEGIN", fmt.Sprintf("SELECT COUNT(*) FROM jobs WHERE id >= %d FOR SHARE", firstID)))
-		waitUntilLocked(firstID)
-	}
-	require.NoError(t, executeAll(holder, "BEGIN", fmt.Sprintf("SELECT id FROM jobs WHERE id = %d FOR UPDATE", lastJobID)))
-	waitUntilLocked(lastJobID)
 }

@@ -5,231 +5,94 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/vinterhall/vinterdb/proof"
 )
 
-// reportingNode is a session with the client's lockReporter.
-type reportingNode struct {
-	*lockReporter
-	fixture                   *queueFixture
-	session                   *session
-	pollNumber, lastRequestID uint64
-	grant                     *message
+// claimRows releases the request's previous leases, and returns the granted IDs.
+func (fixture *queueFixture) claimRows(requestID uint64, ids ...ID) []ID {
+	fixture.releaseLeases(requestID)
+	fixture.sendMessage(message{kind: kindTryAcquire, requestID: requestID, ids: ids, count: AllOrNone})
+	return fixture.grants[len(fixture.grants)-1].ids
 }
 
-func (fixture *queueFixture) addReportingNode(party proof.PartyID) *reportingNode {
-	node := &reportingNode{lockReporter: newLockReporter(), fixture: fixture}
-	node.connectAs(party)
-	return node
-}
-
-func (node *reportingNode) connectAs(party proof.PartyID) {
-	node.session = node.fixture.openSession(party, func(m *message) {
-		if m.kind == kindPoll {
-			node.pollNumber = m.count
-		} else {
-			node.grant = m
+// retryClaim repeats a claim of party 2 once a second, after each call of interfere. It returns the time until the grant.
+func (fixture *queueFixture) retryClaim(t *testing.T, ids []ID, interfere func(second int)) time.Duration {
+	for second := range 600 {
+		interfere(second)
+		if len(fixture.claimRows(20, ids...)) > 0 {
+			return time.Duration(second) * time.Second
 		}
-	})
-	node.resetReported()
-	node.sendReport(node.sendMessage, 0)
-}
-
-func (node *reportingNode) sendMessage(m *message) {
-	node.fixture.handleMessage(node.session, m, node.fixture.now)
-	node.fixture.advanceClaims(node.fixture.now)
-}
-
-func (node *reportingNode) answerPoll() { node.sendReport(node.sendMessage, node.pollNumber) }
-
-// startClaim releases the node's previous claim.
-func (node *reportingNode) startClaim(ids ...ID) {
-	node.sendMessage(&message{kind: kindRelease, requestID: node.lastRequestID})
-	node.fixture.advanceTime(time.Millisecond)
-	node.grant, node.lastRequestID = nil, node.lastRequestID+1
-	node.sendMessage(&message{kind: kindTryAcquire, requestID: node.lastRequestID, ids: ids, count: uint64(len(ids)), duration: PollTimeout})
-}
-
-func TestClaimWaitsForTheLocksOfOtherNodes(t *testing.T) {
-	fixture := newQueueFixture() // Its sessions never report, like those of an earlier release.
-	holder, claimant := fixture.addReportingNode(1), fixture.addReportingNode(2)
-	holder.setLocked(7, true)
-	claimant.startClaim(7, 8)
-	require.Nil(t, claimant.grant)
-	holder.answerPoll()
-	require.Equal(t, []ID{8}, claimant.grant.ids)
-
-	fixture.closeSession(holder.session, fixture.now)
-	require.Empty(t, fixture.lockHolders)
-	holder.connectAs(1)
-	claimant.startClaim(7, 8)
-	holder.answerPoll()
-	require.Equal(t, []ID{8}, claimant.grant.ids)
-
-	holder.setLocked(7, false)
-	claimant.startClaim(7, 8)
-	holder.answerPoll()
-	require.Equal(t, []ID{7, 8}, claimant.grant.ids)
-}
-
-func TestClaimIgnoresTheAnswerToAnEarlierPoll(t *testing.T) {
-	fixture := newQueueFixture()
-	holder, claimant := fixture.addReportingNode(1), fixture.addReportingNode(2)
-	claimant.startClaim(8)
-	earlierPollNumber := holder.pollNumber
-	claimant.startClaim(7, 8)
-	holder.sendReport(holder.sendMessage, earlierPollNumber)
-	require.Nil(t, claimant.grant, "the first claim was canceled")
-	holder.setLocked(7, true)
-	holder.answerPoll()
-	require.Equal(t, []ID{8}, claimant.grant.ids)
-}
-
-func TestSilentNodeDelaysOneClaimAndKeepsItsReportedLocks(t *testing.T) {
-	fixture := newQueueFixture()
-	holder, claimant := fixture.addReportingNode(1), fixture.addReportingNode(1)
-	holder.setLocked(7, true)
-	holder.sendReport(holder.sendMessage, 0)
-	claimant.startClaim(7, 8)
-	require.Equal(t, fixture.now.Add(PollTimeout), fixture.advanceClaims(fixture.now))
-	fixture.advanceTime(PollTimeout)
-	require.Zero(t, fixture.advanceClaims(fixture.now))
-	require.Equal(t, []ID{8}, claimant.grant.ids)
-	claimant.startClaim(7, 8)
-	require.Equal(t, []ID{8}, claimant.grant.ids)
-
-	fixture.advanceTime(ClaimTimeout)
-	claimant.startClaim(7, 8)
-	require.Equal(t, []ID{7, 8}, claimant.grant.ids)
-	holder.answerPoll()
-	claimant.startClaim(7, 8)
-	require.Nil(t, claimant.grant)
-	holder.answerPoll()
-	require.Equal(t, []ID{8}, claimant.grant.ids, "a running node's lock does not expire for its party")
-}
-
-func TestPartyThatLocksARowAtEachPollLosesItAfterClaimTimeout(t *testing.T) {
-	const retryInterval = 5 * time.Second
-	fixture := newQueueFixture()
-	holder, claimant := fixture.addReportingNode(1), fixture.addReportingNode(2)
-	for attempt := range 1 + ClaimTimeout/retryInterval {
-		claimant.startClaim(7)
-		if attempt%2 == 0 {
-			holder.sendMessage(&message{kind: kindAcquire, requestID: 1, ids: []ID{7}})
-		} else {
-			holder.setLocked(7, true)
-		}
-		claimant.answerPoll()
-		holder.answerPoll()
-		require.Equal(t, attempt == ClaimTimeout/retryInterval, len(claimant.grant.ids) == 1, "attempt=%d", attempt)
-		holder.sendMessage(&message{kind: kindRelease, requestID: 1})
-		holder.setLocked(7, false)
-		holder.sendReport(holder.sendMessage, 0)
-		fixture.advanceTime(retryInterval)
-	}
-}
-
-func TestReportedLocksAreBounded(t *testing.T) {
-	fixture := newQueueFixture()
-	holder := fixture.addReportingNode(1)
-	for id := range ID(maxReportedLocks) {
-		holder.setLocked(id, true)
-	}
-	holder.answerPoll()
-	holder.setLocked(maxReportedLocks, true)
-	holder.answerPoll()
-	holder.sendMessage(&message{kind: kindRowsLocked, ids: []ID{maxReportedLocks}})
-	require.Empty(t, fixture.lockHolders[maxReportedLocks])
-	holder.setLocked(0, false)
-	holder.answerPoll()
-	require.Len(t, fixture.lockHolders[maxReportedLocks], 1)
-}
-
-func TestFullReportOmitsBulkLocksFirst(t *testing.T) {
-	fixture := newQueueFixture()
-	holder := fixture.addReportingNode(1)
-	for id := range ID(maxReportedLocks) {
-		holder.addBulkLock(id)
-	}
-	holder.answerPoll()
-	for id := ID(1); id <= maxReportedLocks; id++ {
-		holder.setLocked(id, true)
-	}
-	holder.answerPoll()
-	require.Len(t, fixture.lockHolders, maxReportedLocks)
-	require.Empty(t, fixture.lockHolders[0])
-
-	holder.setLocked(1, false)
-	holder.answerPoll()
-	require.Len(t, fixture.lockHolders[0], 1)
-	for id := range ID(maxReportedLocks + 1) {
-		holder.setLocked(id, false)
-	}
-	holder.answerPoll()
-	require.Empty(t, fixture.lockHolders)
-}
-
-// runPolls advances the time by duration, and calls answerPoll for each poll that the node receives.
-func (node *reportingNode) runPolls(duration time.Duration, answerPoll func()) {
-	const step = 10 * time.Millisecond
-	for range duration / step {
-		node.fixture.advanceTime(step)
-		node.fixture.advanceClaims(node.fixture.now)
-		if node.pollNumber > node.session.answeredNumber {
-			answerPoll()
-		}
-	}
-}
-
-func TestShortLocksDoNotAddUpToClaimTimeout(t *testing.T) {
-	const retryInterval = 7 * time.Second
-	for _, locksAtEachPoll := range []bool{false, true} {
-		fixture := newQueueFixture()
-		holder, claimant := fixture.addReportingNode(1), fixture.addReportingNode(2)
-		answerWithLock := func() {
-			holder.setLocked(7, true)
-			holder.answerPoll()
-			holder.setLocked(7, false)
-			holder.sendReport(holder.sendMessage, 0)
-		}
-		answerOtherPoll := holder.answerPoll
-		if locksAtEachPoll {
-			answerOtherPoll = answerWithLock
-		}
-		for elapsed := time.Duration(0); elapsed < ClaimTimeout+retryInterval; elapsed += retryInterval {
-			claimant.startClaim(7)
-			answerWithLock()
-			require.Equal(t, locksAtEachPoll && elapsed > ClaimTimeout, len(claimant.grant.ids) == 1, "locksAtEachPoll=%t elapsed=%s", locksAtEachPoll, elapsed)
-			holder.runPolls(retryInterval, answerOtherPoll)
-		}
-		require.Zero(t, fixture.advanceClaims(fixture.now), "the server still polls")
-	}
-}
-
-func TestNewLeaseRefusesAClaimAfterEarlierLeasesOfItsParty(t *testing.T) {
-	fixture := newQueueFixture()
-	for range 2 * ClaimTimeout / time.Second {
-		fixture.releaseLeases(10)
 		fixture.advanceTime(time.Second)
-		fixture.acquireLeases(10, 7)
 	}
-	claimant := fixture.addReportingNode(2)
-	claimant.startClaim(7)
-	require.Empty(t, claimant.grant.ids)
+	require.Fail(t, "the claim was refused for 10 minutes")
+	return 0
 }
 
-func TestFullReportReplacesARowThatHasOnlyBulkLocksLeft(t *testing.T) {
+func TestClaimOfAllRowsTakesNoneIfOneIsHeld(t *testing.T) {
 	fixture := newQueueFixture()
-	holder := fixture.addReportingNode(1)
-	for id := range ID(maxReportedLocks) {
-		holder.setLocked(id, true)
+	require.Equal(t, []ID{8}, fixture.claimRows(10, 8))
+	require.Empty(t, fixture.claimRows(20, 7, 8))
+	require.Equal(t, []ID{7}, fixture.claimRows(30, 7))
+}
+
+func TestFrequentShortLocksDoNotAddUpToClaimTimeout(t *testing.T) {
+	fixture := newQueueFixture()
+	isHeld := false
+	delay := fixture.retryClaim(t, []ID{7}, func(int) { isHeld = len(fixture.claimRows(10, 7)) > 0 })
+	require.False(t, isHeld, "the row has two holders")
+	require.Equal(t, ClaimTimeout+time.Second, delay)
+	fixture.releaseLeases(20)
+	require.Equal(t, []ID{7}, fixture.claimRows(10, 7), "the grant ends the reservation")
+}
+
+func TestAlternatingLocksDelayAClaimOfTwoRowsByABound(t *testing.T) {
+	for _, holdSeconds := range []int{1, 7, 30, 1000} {
+		fixture := newQueueFixture()
+		delay := fixture.retryClaim(t, []ID{7, 8}, func(second int) {
+			if turn := second / holdSeconds % 2; second%holdSeconds == 0 {
+				fixture.claimRows(uint64(10+turn), ID(7+turn))
+				fixture.releaseLeases(uint64(11 - turn))
+			}
+			fixture.sendMessage(message{kind: kindHeartbeat, requestID: 10})
+		})
+		require.LessOrEqual(t, delay, ClaimTimeout+reservationDuration, "holdSeconds=%d", holdSeconds)
 	}
-	holder.answerPoll()
-	holder.addBulkLock(0)
-	require.False(t, holder.hasChanges())
-	holder.setLocked(maxReportedLocks, true)
-	holder.answerPoll()
-	require.Len(t, fixture.lockHolders[maxReportedLocks], 1)
-	require.Empty(t, fixture.lockHolders[0])
+}
+
+// Party 3 never wants row 7. It only repeats a claim that its accomplice, party 1, keeps refusing.
+func TestReservationOfADishonestPartyEnds(t *testing.T) {
+	fixture := newQueueFixture()
+	var nextID ID = 100
+	interfere := func(int) {
+		nextID++
+		fixture.claimRows(10, nextID)
+		fixture.claimRows(11, 7)
+		require.Empty(t, fixture.claimRows(30, 7, nextID))
+	}
+	for range ClaimTimeout/time.Second + 2 {
+		interfere(0)
+		fixture.advanceTime(time.Second)
+	}
+	require.LessOrEqual(t, fixture.retryClaim(t, []ID{7}, interfere), ClaimTimeout+reservationDuration)
+}
+
+func TestRefusalsEndAndAreBounded(t *testing.T) {
+	fixture := newQueueFixture()
+	fixture.claimRows(10, 0)
+	for id := range ID(maxRefusalsPerParty + 10) {
+		fixture.claimRows(20, 0, id+1)
+	}
+	require.Len(t, fixture.refusals.rows, maxRefusalsPerParty)
+	fixture.advanceTime(MaxRetryInterval + 1)
+	require.Empty(t, fixture.refusals.rows)
+	require.Zero(t, fixture.refusals.countsByParty[2])
+}
+
+func TestWaitingRequestNeitherRefusesNorEndsAClaim(t *testing.T) {
+	fixture := newQueueFixture()
+	fixture.acquireLeases(10, 7)
+	require.Equal(t, []ID{7}, fixture.claimRows(20, 7))
+	fixture.acquireLeases(11, 7)
+	fixture.advanceTime(HoldTimeout + 1)
+	fixture.releaseLeases(11)
+	require.Empty(t, fixture.claimRows(30, 7))
 }

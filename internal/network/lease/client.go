@@ -15,7 +15,7 @@ import (
 const (
 	leaderPollInterval = 250 * time.Millisecond
 	// leaderLossTimeout is how long the client keeps its connection while it knows no leader. A node that resumes from a
-	// pause briefly knows none, and the server forgets its locks when the connection ends.
+	// pause briefly knows none, and the server forgets its leases when the connection ends.
 	leaderLossTimeout = 2 * time.Second
 )
 
@@ -36,7 +36,6 @@ type Client struct {
 	lastRequestID uint64
 	// waiters receive their grant, and are closed when the connection ends.
 	waiters map[uint64]chan *message
-	locks   *lockReporter
 }
 
 // Slot is a write slot that has ended.
@@ -52,7 +51,7 @@ type Slot struct {
 
 // NewClient returns a Client that uses the log node which getLeader names.
 func NewClient(endpoint *transport.Endpoint, getLeader func() (proof.Node, bool)) *Client {
-	return &Client{endpoint: endpoint, getLeader: getLeader, waiters: map[uint64]chan *message{}, locks: newLockReporter()}
+	return &Client{endpoint: endpoint, getLeader: getLeader, waiters: map[uint64]chan *message{}}
 }
 
 // Run keeps the client connected to the current leader until ctx ends.
@@ -82,7 +81,6 @@ func (client *Client) runUntilLeaderChanges(ctx context.Context, ticks <-chan ti
 		case <-heartbeats:
 			client.sendIfConnected(&message{kind: kindHeartbeat})
 		case <-ticks:
-			client.reportChangedLocks()
 		}
 		switch current, found := client.getLeader(); {
 		case found == hasLeader && current.ID == leader.ID:
@@ -105,8 +103,6 @@ func (client *Client) serveConnection(ctx context.Context, conn *transport.Conn)
 		if waiter := client.waiters[m.requestID]; waiter != nil && m.kind == kindGrant {
 			delete(client.waiters, m.requestID)
 			waiter <- m
-		} else if m.kind == kindPoll {
-			client.locks.sendReport(serverLink.send, m.count)
 		} else if m.kind == kindSlot {
 			previous := client.lastSlot.Swap(&Slot{Height: m.height, EndTime: time.Now(), Period: min(m.duration, MaxSlotPeriod), Superseded: make(chan struct{})})
 			if previous != nil {
@@ -124,34 +120,6 @@ func (client *Client) setLink(serverLink *link) {
 		close(waiter)
 	}
 	clear(client.waiters)
-	if serverLink != nil {
-		client.locks.resetReported()
-		client.locks.sendReport(serverLink.send, 0)
-	}
-}
-
-// SetLocked records that a row has got a lock on this node, or lost its last. It sends no message.
-func (client *Client) SetLocked(id ID, isLocked bool) {
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	client.locks.setLocked(id, isLocked)
-}
-
-// AddBulkLock is SetLocked for a row whose locks are each one of many of a transaction.
-// A full report omits such rows first, unless SetLocked has been called for them since.
-func (client *Client) AddBulkLock(id ID) {
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	client.locks.addBulkLock(id)
-}
-
-// reportChangedLocks reports without a poll, so that the server knows all but the newest locks if this node misses one.
-func (client *Client) reportChangedLocks() {
-	client.mutex.Lock()
-	defer client.mutex.Unlock()
-	if client.link != nil && client.locks.hasChanges() {
-		client.locks.sendReport(client.link.send, 0)
-	}
 }
 
 // GetLastSlot returns nil before the first slot. Slots occur only while there are writes for them.
@@ -176,14 +144,9 @@ func (client *Client) Acquire(ctx context.Context, ids []ID) (*Lease, error) {
 }
 
 // TryAcquire takes the first count of ids that are free and whose holders have written nothing above height.
-// With needsPoll, it respects the locks that other nodes took before the call, and otherwise those of their last reports.
-// The error is ErrTooManyLeases or one of Acquire.
-func (client *Client) TryAcquire(ctx context.Context, ids []ID, count int, height proof.Height, needsPoll bool) (*Lease, error) {
-	request := &message{kind: kindTryAcquire, ids: ids, count: uint64(count), height: height}
-	if needsPoll {
-		request.duration = PollTimeout
-	}
-	return client.waitForGrant(ctx, request)
+// count can be AllOrNone. The error is ErrTooManyLeases or one of Acquire.
+func (client *Client) TryAcquire(ctx context.Context, ids []ID, count int, height proof.Height) (*Lease, error) {
+	return client.waitForGrant(ctx, &message{kind: kindTryAcquire, ids: ids, count: uint64(count), height: height})
 }
 
 func (client *Client) waitForGrant(ctx context.Context, request *message) (*Lease, error) {

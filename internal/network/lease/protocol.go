@@ -3,7 +3,7 @@
 //
 // A read-modify-write takes an exclusive lease, from a queue that is fair among parties. Blind and deferred writes
 // never conflict with each other, so the leader orders them together in periodic write slots, and readers commit in between.
-// A claim, for SKIP LOCKED or NOWAIT, takes only free rows. Most locks have no lease, so the server first polls the nodes for them.
+// A claim, for SKIP LOCKED or NOWAIT, takes only free rows. Leases are the only locks that other nodes see.
 //
 // All are advisory: replay never sees them, so a lost, expired or ignored lease or slot costs an abort at most.
 package lease
@@ -28,12 +28,10 @@ const (
 	heartbeatInterval = ClaimTimeout / 6
 	// MaxRequestSize is the most IDs in one request.
 	MaxRequestSize = 256
+	// AllOrNone is the count of a claim that needs all of its rows. A server of format version 3 grants the free ones.
+	AllOrNone = MaxRequestSize + 1
 	// maxLeasesPerNode bounds the leases that one node holds or waits for.
 	maxLeasesPerNode = 4096
-	// maxReportedLocks bounds the locked rows of one node that the server records.
-	maxReportedLocks = 4 * maxLeasesPerNode
-	// PollTimeout bounds a claim's wait for the nodes' reports. So a party can delay a claim no longer than a write in a slot.
-	PollTimeout = MaxSlotPeriod
 )
 
 // ID is a hash of a row, or of one of its columns. A collision only makes two of them share a queue.
@@ -45,7 +43,6 @@ const (
 	// kindAcquire waits for all of ids, which are ascending.
 	kindAcquire messageKind = iota + 1
 	// kindTryAcquire takes the first count of ids that are free and were not written above height.
-	// With a duration other than 0, it first waits for a poll.
 	kindTryAcquire
 	// kindReleaseWhenOrdered releases a request as soon as the server's ledger has the transaction, which
 	// is one round trip before its origin could send kindRelease.
@@ -61,13 +58,7 @@ const (
 	kindExposure
 	// kindHeartbeat shows that the sender is running.
 	kindHeartbeat
-	// kindPoll asks a node for a report of its locked rows. Its count is the poll's number, from 1.
-	kindPoll
-	// kindRowsUnlocked and kindRowsLocked list the changes since the sender's previous report.
-	kindRowsUnlocked
-	kindRowsLocked
-	// kindReportEnd completes a report. Its count is the number of the poll that it answers, or 0.
-	kindReportEnd
+	// Nodes of format version 3 use the next four kinds to poll for locks. The server ignores them.
 )
 
 // The values of count in a kindGrant, besides 0.

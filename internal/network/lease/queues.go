@@ -1,7 +1,6 @@
 package lease
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -28,14 +27,6 @@ type session struct {
 	exposure        time.Duration
 	exposureTime    time.Time
 	lastMessageTime time.Time
-
-	pollProgress
-	// lockTimes holds when each of the node's locked rows was reported.
-	lockTimes map[ID]time.Time
-	// pendingClaimIDs are the request IDs of the node's elements of polls.claims, unless they were canceled.
-	pendingClaimIDs map[uint64]struct{}
-	// refusals is shared by the sessions of party.
-	refusals partyRefusals
 }
 
 // request takes its leases one after another. All requests do so in ascending order, so they form no cycle.
@@ -43,12 +34,21 @@ type request struct {
 	id      uint64
 	session *session
 	ids     []ID
+	isClaim bool
 	// grantedCount leases have been granted. The request waits for the next one.
 	grantedCount    int
 	hasWaited       bool
 	writeHeight     proof.Height
 	transactionHash *proof.Hash
 }
+
+// leaseKey keeps the leases of claims apart, so that no waiting request can take one or get past its reservation.
+type leaseKey struct {
+	id      ID
+	isClaim bool
+}
+
+func (r *request) getKey(id ID) leaseKey { return leaseKey{id, r.isClaim} }
 
 // leaseQueue grants one lease round-robin over the parties, and in arrival order within a party.
 type leaseQueue struct {
@@ -65,41 +65,30 @@ type leaseQueue struct {
 // queues is the server's state. It does no I/O and is not safe for concurrent use.
 type queues struct {
 	sessions map[*session]struct{}
-	leases   map[ID]*leaseQueue
+	leases   map[leaseKey]*leaseQueue
 	// awaitingOrder holds the requests that end when their transaction is in a batch.
 	awaitingOrder map[proof.Hash][]*request
 	// throttleEnds holds the end of each party's last throttling.
 	throttleEnds map[proof.PartyID]time.Time
-	// lockHolders holds the sessions that have each row in their lockTimes.
-	lockHolders map[ID][]*session
-	refusals    map[proof.PartyID]partyRefusals
-	polls       polls
+	refusals     refusals
 }
 
 func newQueues() *queues {
 	return &queues{
-		sessions: map[*session]struct{}{}, leases: map[ID]*leaseQueue{},
+		sessions: map[*session]struct{}{}, leases: map[leaseKey]*leaseQueue{},
 		awaitingOrder: map[proof.Hash][]*request{}, throttleEnds: map[proof.PartyID]time.Time{},
-		lockHolders: map[ID][]*session{}, refusals: map[proof.PartyID]partyRefusals{},
+		refusals: refusals{rows: map[ID]map[proof.PartyID]*refusal{}, countsByParty: map[proof.PartyID]int{}},
 	}
 }
 
 func (q *queues) openSession(party proof.PartyID, send func(*message)) *session {
-	if q.refusals[party] == nil {
-		q.refusals[party] = partyRefusals{}
-	}
-	opened := &session{
-		party: party, send: send, requests: map[uint64]*request{},
-		lockTimes: map[ID]time.Time{}, pendingClaimIDs: map[uint64]struct{}{}, refusals: q.refusals[party],
-	}
+	opened := &session{party: party, send: send, requests: map[uint64]*request{}}
 	q.sessions[opened] = struct{}{}
 	return opened
 }
 
 func (q *queues) closeSession(closed *session, now time.Time) {
 	delete(q.sessions, closed)
-	clear(closed.pendingClaimIDs)
-	q.removeReportedLocks(closed, slices.Collect(maps.Keys(closed.lockTimes)), now)
 	for _, ended := range closed.requests {
 		q.releaseRequest(ended, 0, now)
 	}
@@ -107,23 +96,10 @@ func (q *queues) closeSession(closed *session, now time.Time) {
 
 func (q *queues) handleMessage(sender *session, m *message, now time.Time) {
 	existing := sender.requests[m.requestID]
-	_, isPending := sender.pendingClaimIDs[m.requestID]
 	sender.lastMessageTime = now
 	switch {
 	case m.kind == kindExposure:
 		sender.exposure, sender.exposureTime = min(max(m.duration, 0), MaxSlotPeriod), now
-	case m.kind == kindRowsUnlocked:
-		q.removeReportedLocks(sender, m.ids, now)
-	case m.kind == kindRowsLocked:
-		q.addReportedLocks(sender, m.ids, now)
-	case m.kind == kindReportEnd:
-		sender.recordAnswer(m.count)
-	case isPending:
-		if m.kind == kindRelease {
-			delete(sender.pendingClaimIDs, m.requestID)
-		}
-	case existing == nil && m.kind == kindTryAcquire && m.duration != 0:
-		q.polls.addClaim(sender, m, now)
 	case existing == nil && (m.kind == kindAcquire || m.kind == kindTryAcquire):
 		q.addRequest(sender, m, now)
 	case existing != nil && m.kind == kindRelease:
@@ -136,18 +112,9 @@ func (q *queues) handleMessage(sender *session, m *message, now time.Time) {
 
 // addRequest grants nothing to a node that is past its limit. After a kindAcquire, the node then proceeds without leases.
 func (q *queues) addRequest(sender *session, m *message, now time.Time) {
-	added := &request{id: m.requestID, session: sender}
-	for _, id := range m.ids {
-		isSelected := m.kind == kindAcquire
-		if !isSelected && uint64(len(added.ids)) < m.count {
-			isSelected = q.makeAvailable(id, sender, m.height, now)
-		}
-		if isSelected {
-			added.ids = append(added.ids, id)
-		}
-	}
-	if m.kind == kindTryAcquire {
-		q.scheduleProbe(now)
+	added := &request{id: m.requestID, session: sender, ids: m.ids, isClaim: m.kind == kindTryAcquire}
+	if added.isClaim {
+		added.ids = q.selectClaimedRows(sender.party, m, now)
 	}
 	slices.Sort(added.ids)
 	added.ids = slices.Compact(added.ids)
@@ -167,16 +134,16 @@ func (q *queues) addRequest(sender *session, m *message, now time.Time) {
 // advanceRequest grants free leases until the request has to wait or is complete.
 func (q *queues) advanceRequest(pending *request, now time.Time) {
 	for pending.grantedCount < len(pending.ids) {
-		id := pending.ids[pending.grantedCount]
-		if q.leases[id] == nil {
-			q.leases[id] = &leaseQueue{}
+		key := pending.getKey(pending.ids[pending.grantedCount])
+		if q.leases[key] == nil {
+			q.leases[key] = &leaseQueue{}
 		}
-		if queue := q.leases[id]; queue.holder != nil {
+		if queue := q.leases[key]; queue.holder != nil {
 			pending.hasWaited = pending.hasWaited || queue.holder.session != pending.session || len(queue.partyOrder) > 0
 			queue.addWaiter(pending)
 			return
 		}
-		q.leases[id].grantLease(pending, now)
+		q.leases[key].grantLease(pending, now)
 	}
 	grant := &message{kind: kindGrant, requestID: pending.id, ids: pending.ids, height: pending.writeHeight}
 	if pending.hasWaited {
@@ -192,15 +159,14 @@ func (q *queues) releaseRequest(ended *request, writeHeight proof.Height, now ti
 		removeFromGroup(q.awaitingOrder, *ended.transactionHash, ended)
 	}
 	if ended.grantedCount < len(ended.ids) {
-		q.leases[ended.ids[ended.grantedCount]].removeWaiter(ended)
+		q.leases[ended.getKey(ended.ids[ended.grantedCount])].removeWaiter(ended)
 	}
 	for _, id := range ended.ids[:ended.grantedCount] {
-		if queue := q.leases[id]; queue != nil && queue.holder == ended {
-			q.recordRelease(id, ended.session.party, now)
+		if queue := q.leases[ended.getKey(id)]; queue != nil && queue.holder == ended {
 			queue.writeHeight = max(queue.writeHeight, writeHeight)
 			q.passLease(queue, now)
 			if queue.holder == nil && len(q.leases) > maxQueueCount {
-				delete(q.leases, id)
+				delete(q.leases, ended.getKey(id))
 			}
 		}
 	}
@@ -229,13 +195,16 @@ func (q *queues) observeBatch(height proof.Height, transactionHashes []proof.Has
 	}
 }
 
-// removeExpired ends the overdue leases that others wait for, and forgets unused queues.
+// removeExpired ends the overdue leases that others wait for, and forgets unused queues and ended refusals.
 func (q *queues) removeExpired(now time.Time) {
-	for id, queue := range q.leases {
+	for id := range q.refusals.rows {
+		q.refusals.removeEnded(id, now)
+	}
+	for key, queue := range q.leases {
 		age := now.Sub(queue.changeTime)
 		switch {
 		case queue.holder == nil && age > idleQueueLifetime:
-			delete(q.leases, id)
+			delete(q.leases, key)
 		case len(queue.partyOrder) == 0:
 		case age > HoldTimeout:
 			q.throttleEnds[queue.lastParty] = now.Add(throttleDuration)

@@ -94,7 +94,7 @@ func TestLeaseEndsOnOrderingExpiryOrDisconnection(t *testing.T) {
 	require.Equal(t, []uint64{20, 30, 11}, fixture.takeGrantedRequests())
 
 	fixture.releaseLeases(20)
-	require.NotNil(t, fixture.leases[7].holder, "the release of an expired lease must not affect its successor")
+	require.NotNil(t, fixture.leases[leaseKey{id: 7}].holder, "the release of an expired lease must not affect its successor")
 	fixture.releaseLeases(11)
 	fixture.advanceTime(time.Minute)
 	require.Empty(t, fixture.leases)

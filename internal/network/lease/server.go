@@ -28,8 +28,6 @@ type Server struct {
 	mutex  sync.Mutex
 	queues *queues
 	held   heldSubmissions
-	// claimTimer calls advanceClaims. It is nil until a claim has had to wait.
-	claimTimer *time.Timer
 }
 
 // NewServer returns a server for the replica nodes that connect to endpoint.
@@ -68,30 +66,13 @@ func (s *Server) serveConnection(ctx context.Context, conn *transport.Conn) erro
 	peerLink := newLink(conn)
 	var peerSession *session
 	s.updateQueues(func(time.Time) { peerSession = s.queues.openSession(peer.Party, peerLink.send) })
-	defer s.updateQueues(func(now time.Time) {
-		s.queues.closeSession(peerSession, now)
-		s.advanceClaims(now)
-	})
+	defer s.updateQueues(func(now time.Time) { s.queues.closeSession(peerSession, now) })
 	return peerLink.run(ctx, func(m *message) {
 		// A false height must not make the next holder wait for a batch that does not exist.
 		m.height = min(m.height, s.ledger.Height())
-		s.updateQueues(func(now time.Time) {
-			s.queues.handleMessage(peerSession, m, now)
-			s.advanceClaims(now)
-		})
+		s.updateQueues(func(now time.Time) { s.queues.handleMessage(peerSession, m, now) })
 		s.activity.Broadcast()
 	})
-}
-
-// advanceClaims requires the mutex.
-func (s *Server) advanceClaims(now time.Time) {
-	switch wakeTime := s.queues.advanceClaims(now); {
-	case wakeTime.IsZero():
-	case s.claimTimer == nil:
-		s.claimTimer = time.AfterFunc(wakeTime.Sub(now), func() { s.updateQueues(s.advanceClaims) })
-	default:
-		s.claimTimer.Reset(wakeTime.Sub(now))
-	}
 }
 
 // runWhileActive follows the ledger and expires leases until no queue is left.
@@ -118,7 +99,7 @@ func (s *Server) runWhileActive(ctx context.Context) {
 		case <-ticker.C:
 			s.updateQueues(func(now time.Time) {
 				s.queues.removeExpired(now)
-				isActive = len(s.queues.leases) > 0
+				isActive = len(s.queues.leases)+len(s.queues.refusals.rows) > 0
 			})
 		}
 	}

@@ -11,10 +11,6 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// priorityLockCount is the number of a transaction's first locks, and of its first writes, that are not bulk locks.
-// Those writes are locked even after a large read has reached txn.MaxClaimExclusions.
-const priorityLockCount = 256
-
 // claimRows implements NOWAIT and SKIP LOCKED. They lock whole rows, and always ask the leader, with one message for
 // lease.MaxRequestSize rows. Without a leader they exclude only this node's transactions.
 func (ticket *Ticket) claimRows(ctx context.Context, progress txn.Progress, request txn.LockRequest) (claimed []txn.RowAccess, _ error) {
@@ -24,13 +20,11 @@ func (ticket *Ticket) claimRows(ctx context.Context, progress txn.Progress, requ
 	if request.Mode == txn.LockOrFail {
 		request.Count, requiredCount = len(request.Rows), len(request.Rows)
 	}
-	// One poll finds every lock that is older than the statement.
-	ticket.hasPolled = ticket.hasPolled && request.IsContinuation
 	for len(candidates) > 0 && len(claimed) < request.Count && len(claimed)+len(candidates) >= requiredCount {
 		missingCount := request.Count - len(claimed)
 		chunk := ticket.selectChunk(candidates, missingCount)
 		chunkLockCount, chunkLeaseCount := len(ticket.locks), len(ticket.leases)
-		granted, err := ticket.leaseRows(ctx, progress, chunk, missingCount)
+		granted, err := ticket.leaseRows(ctx, progress, chunk, missingCount, request.Mode)
 		if err != nil {
 			ticket.releaseFrom(lockCount, leaseCount)
 			return nil, err
@@ -50,50 +44,12 @@ func (ticket *Ticket) claimRows(ctx context.Context, progress txn.Progress, requ
 	return claimed, nil
 }
 
-// ExcludeClaims implements txn.Ticket.
-func (ticket *Ticket) ExcludeClaims(row txn.RowAccess, isShared bool) {
-	if ticket.CanExcludeClaims(false) {
-		ticket.excludeClaimsByID(newRowID(row.Schema.ID, row.Key), isShared, len(ticket.locks)-ticket.sourceLockCount >= priorityLockCount)
-	}
-}
-
-// ExcludeClaimsOfWrite implements txn.Ticket.
-func (ticket *Ticket) ExcludeClaimsOfWrite(row txn.RowAccess) {
-	isBulk := ticket.writeLockCount >= priorityLockCount
-	if (!isBulk || ticket.CanExcludeClaims(false)) && ticket.excludeClaimsByID(newRowID(row.Schema.ID, row.Key), false, isBulk) {
-		ticket.writeLockCount++
-	}
-}
-
-// ExcludeClaimsOfSource implements txn.Ticket.
-func (ticket *Ticket) ExcludeClaimsOfSource(row txn.RowAccess, isShared bool) {
-	previousRowCount := ticket.rowCount
-	if ticket.CanExcludeClaims(true) && ticket.excludeClaimsByID(newRowID(row.Schema.ID, row.Key), isShared, len(ticket.locks) >= priorityLockCount) {
-		ticket.sourceLockCount++
-		ticket.sourceRowCount += ticket.rowCount - previousRowCount
-	}
-}
-
-// CanExcludeClaims implements txn.Ticket.
-func (ticket *Ticket) CanExcludeClaims(isSource bool) bool {
-	if isSource {
-		return ticket.sourceRowCount < txn.MaxClaimExclusions
-	}
-	return ticket.rowCount-ticket.sourceRowCount < txn.MaxClaimExclusions
-}
-
-func (ticket *Ticket) excludeClaimsByID(id rowID, isShared, isBulk bool) (isAdded bool) {
-	lock := ticket.scheduler.locks.excludeClaims(id, ticket, !isShared, isBulk)
-	if lock != nil {
-		ticket.addLock(lock)
-	}
-	return lock != nil
-}
-
 func (ticket *Ticket) removeLockedRows(rows []txn.RowAccess) []txn.RowAccess {
-	return slices.DeleteFunc(rows, func(row txn.RowAccess) bool {
-		return ticket.scheduler.locks.isLocked(newRowID(row.Schema.ID, row.Key), ticket)
-	})
+	return slices.DeleteFunc(rows, func(row txn.RowAccess) bool { return ticket.scheduler.locks.isLocked(newClaim(row, ticket)) })
+}
+
+func newClaim(row txn.RowAccess, owner *Ticket) *rowLock {
+	return &rowLock{row: newRowID(row.Schema.ID, row.Key), tableID: row.Schema.ID, columns: table.AllColumns, owner: owner, isExplicit: true, isClaimed: true}
 }
 
 func (ticket *Ticket) ownsRow(row txn.RowAccess) bool {
@@ -111,7 +67,7 @@ func (ticket *Ticket) selectChunk(candidates []txn.RowAccess, count int) []txn.R
 }
 
 // leaseRows returns at most count of rows: those that the transaction owns, and those whose lease it got.
-func (ticket *Ticket) leaseRows(ctx context.Context, progress txn.Progress, rows []txn.RowAccess, count int) ([]txn.RowAccess, error) {
+func (ticket *Ticket) leaseRows(ctx context.Context, progress txn.Progress, rows []txn.RowAccess, count int, mode txn.LockMode) ([]txn.RowAccess, error) {
 	var ids []lease.ID
 	for _, row := range rows {
 		if ticket.ownsRow(row) {
@@ -119,6 +75,9 @@ func (ticket *Ticket) leaseRows(ctx context.Context, progress txn.Progress, rows
 		} else {
 			ids = append(ids, lease.ID(newRowID(row.Schema.ID, row.Key)))
 		}
+	}
+	if count = min(count, len(ids)); count > 0 && mode == txn.LockOrFail {
+		count = lease.AllOrNone
 	}
 	grantedIDs, err := ticket.tryAcquireLeases(ctx, progress, ids, count)
 	if err != nil {
@@ -131,27 +90,26 @@ func (ticket *Ticket) leaseRows(ctx context.Context, progress txn.Progress, rows
 
 // tryAcquireLeases returns the first count of ids that are free. Without a leader, all are.
 func (ticket *Ticket) tryAcquireLeases(ctx context.Context, progress txn.Progress, ids []lease.ID, count int) ([]lease.ID, error) {
-	count = min(count, len(ids))
 	if count == 0 {
 		return nil, nil
 	}
 	ticket.scheduler.Counters.LeaseRequests.Add(1)
-	granted, err := ticket.scheduler.config.Leader.TryAcquire(ctx, ids, count, progress.Height, !ticket.hasPolled)
+	granted, err := ticket.scheduler.config.Leader.TryAcquire(ctx, ids, count, progress.Height)
 	if errors.Is(err, lease.ErrDisconnected) {
-		return ids[:count], nil
+		return ids[:min(count, len(ids))], nil
 	} else if errors.Is(err, lease.ErrTooManyLeases) {
 		return nil, fmt.Errorf("%w: %w", txn.ErrOverloaded, err)
 	} else if err != nil {
 		return nil, err
 	}
-	ticket.leases, ticket.hasPolled = append(ticket.leases, granted), true
+	ticket.leases = append(ticket.leases, granted)
 	return granted.IDs, nil
 }
 
 // tryLockRows stops at the first row that another transaction has locked, and returns its ID.
 func (ticket *Ticket) tryLockRows(rows []txn.RowAccess) (lockedID rowID, isAcquired bool) {
 	for _, row := range rows {
-		lock := &rowLock{row: newRowID(row.Schema.ID, row.Key), columns: table.AllColumns, owner: ticket, isExplicit: true, isClaimed: true}
+		lock := newClaim(row, ticket)
 		if !ticket.scheduler.locks.tryLock(lock) {
 			return lock.row, false
 		}

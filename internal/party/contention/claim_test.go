@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/network/lease"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -22,13 +21,13 @@ type refusingLeader struct {
 	beforeGrant func()
 }
 
-func (leader *refusingLeader) TryAcquire(ctx context.Context, ids []lease.ID, count int, height proof.Height, needsPoll bool) (*lease.Lease, error) {
+func (leader *refusingLeader) TryAcquire(ctx context.Context, ids []lease.ID, count int, height proof.Height) (*lease.Lease, error) {
 	if beforeGrant := leader.beforeGrant; beforeGrant != nil {
 		leader.beforeGrant = nil
 		beforeGrant()
 	}
 	ids = slices.DeleteFunc(ids, func(id lease.ID) bool { return slices.Contains(listLeaseIDs(leader.remoteLocks), id) })
-	return leader.fakeLeader.TryAcquire(ctx, ids, count, height, needsPoll)
+	return leader.fakeLeader.TryAcquire(ctx, ids, count, height)
 }
 
 func listLeaseIDs(rows []txn.RowAccess) (ids []lease.ID) {
@@ -66,24 +65,6 @@ func TestClaimAcceptsTheTransactionsOwnLock(t *testing.T) {
 	}
 }
 
-func TestClaimAcceptsItsOwnLockBeforeARemoteLock(t *testing.T) {
-	for _, mode := range []txn.LockMode{txn.LockOrFail, txn.LockOrSkip} {
-		runWithFixture(t, func(t *testing.T, f *fixture) {
-			rows := f.listRows(stockColumn, 1)
-			holder, _, err := f.lockRows(txn.LockRequest{Rows: rows})
-			require.NoError(t, err)
-			f.config.Leader = &refusingLeader{fakeLeader: &f.leader, remoteLocks: rows}
-			actual, violation := holder.LockRows(t.Context(), txn.Progress{StatementNumber: 2}, txn.LockRequest{Rows: rows, Mode: mode, Count: 1})
-			if violation == nil && len(actual) == 0 {
-				violation = fmt.Errorf("mode=%d returned no row", mode)
-			} else if violation == nil {
-				require.Equal(t, rows, actual)
-			}
-			bugtest.ExpectFailure(t, "journal/bugs/claim-refuses-own-lock-across-nodes.md", violation)
-		})
-	}
-}
-
 func TestLaterLockDoesNotSatisfyAClaim(t *testing.T) {
 	for _, isRemote := range []bool{false, true} {
 		for _, statement := range []string{"UPDATE", "FOR SHARE", "FOR UPDATE"} {
@@ -102,7 +83,7 @@ func TestLaterLockDoesNotSatisfyAClaim(t *testing.T) {
 						_, err = claimant.LockRows(t.Context(), txn.Progress{StatementNumber: 2}, txn.LockRequest{Rows: rows[:1]})
 						require.NoError(t, err)
 					} else {
-						claimant.ExcludeClaims(rows[0], statement == "FOR SHARE")
+						claimant.AddPassiveLock(rows[0], statement == "FOR SHARE")
 					}
 					actual, err := claimant.LockRows(t.Context(), txn.Progress{StatementNumber: 3}, txn.LockRequest{Rows: rows, Mode: txn.LockOrSkip, Count: 1})
 					require.NoError(t, err)
@@ -159,66 +140,26 @@ func TestClaimReplacesARowThatWasLockedDuringItsRequest(t *testing.T) {
 	})
 }
 
-// bulkTrackingLeader records whether the last call for each row was AddBulkLock.
-type bulkTrackingLeader struct {
-	*fakeLeader
-	isBulk map[lease.ID]bool
-}
-
-func (leader bulkTrackingLeader) SetLocked(id lease.ID, _ bool) { leader.isBulk[id] = false }
-
-func (leader bulkTrackingLeader) AddBulkLock(id lease.ID) { leader.isBulk[id] = true }
-
-func TestRowLosesItsPrecedenceWithItsLastOrdinaryLock(t *testing.T) {
-	leader := bulkTrackingLeader{isBulk: map[lease.ID]bool{}}
-	locks := lockTable{leader: leader, queues: map[rowID]*lockQueue{}}
-	locks.excludeClaims(7, &Ticket{}, false, true)
-	for _, ordinary := range []*rowLock{locks.excludeClaims(7, &Ticket{}, true, false), locks.excludeClaims(7, &Ticket{}, true, false)} {
-		require.False(t, leader.isBulk[7])
-		locks.releaseLocks([]*rowLock{ordinary})
-	}
-	require.True(t, leader.isBulk[7])
-}
-
-func TestRepeatedWritesOfARowCountAsOneLock(t *testing.T) {
+func TestLocksEscalateToTheTableBeyondMaxRowLocks(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		writer, written := f.NewTicket(), f.listRows(stockColumn, -1, -2)
-		for id := range int64(txn.MaxClaimExclusions) {
-			writer.ExcludeClaims(f.listRows(stockColumn, id)[0], true)
+		claimRow := func(ticket txn.Ticket, id int64) error {
+			_, err := ticket.LockRows(t.Context(), txn.Progress{}, txn.LockRequest{Rows: f.listRows(stockColumn, id), Mode: txn.LockOrFail})
+			return err
 		}
-		for range priorityLockCount {
-			writer.ExcludeClaimsOfWrite(written[0])
-		}
-		writer.ExcludeClaimsOfWrite(written[1])
-		_, _, err := f.lockRows(txn.LockRequest{Rows: written[1:], Mode: txn.LockOrFail})
-		require.ErrorIs(t, err, txn.ErrLocked)
-	})
-}
-
-func TestUpgradedLocksCountAsOneRow(t *testing.T) {
-	for name, lockRow := range map[string]func(*Ticket, txn.RowAccess){
-		"write": func(ticket *Ticket, row txn.RowAccess) {
-			ticket.ExcludeClaims(row, true)
-			ticket.ExcludeClaimsOfWrite(row)
-		},
-		"read": func(ticket *Ticket, row txn.RowAccess) {
-			ticket.ExcludeClaims(row, true)
-			ticket.ExcludeClaims(row, false)
-		},
-		"source": func(ticket *Ticket, row txn.RowAccess) {
-			ticket.ExcludeClaimsOfSource(row, true)
-			ticket.ExcludeClaimsOfSource(row, false)
-		},
-	} {
-		runWithFixture(t, func(t *testing.T, f *fixture) {
-			holder, isSource := &Ticket{scheduler: f.Scheduler}, name == "source"
-			for id := range int64(txn.MaxClaimExclusions) {
-				lockRow(holder, f.listRows(stockColumn, id)[0])
+		holder, claimant := f.NewTicket(), f.NewTicket()
+		for id := range int64(txn.MaxRowLocks) { // Repeated and upgraded locks of a row count once.
+			for _, isShared := range []bool{true, false, false} {
+				holder.AddPassiveLock(f.listRows(stockColumn, id)[0], isShared)
 			}
-			_, _, err := f.lockRows(txn.LockRequest{Rows: f.listRows(stockColumn, txn.MaxClaimExclusions-1), Mode: txn.LockOrFail})
-			require.ErrorIs(t, err, txn.ErrLocked, name)
-			require.False(t, holder.CanExcludeClaims(isSource), name)
-			require.True(t, holder.CanExcludeClaims(!isSource), name)
-		})
-	}
+		}
+		require.ErrorIs(t, claimRow(claimant, txn.MaxRowLocks-1), txn.ErrLocked)
+		require.NoError(t, claimRow(claimant, -1))
+
+		holder.AddPassiveLock(f.listRows(stockColumn, txn.MaxRowLocks)[0], false)
+		require.ErrorIs(t, claimRow(claimant, -2), txn.ErrLocked)
+		require.NoError(t, claimRow(claimant, -1), "the claimant had this row first")
+		require.NoError(t, claimRow(holder, -3))
+		holder.Release()
+		require.NoError(t, claimRow(claimant, -2))
+	})
 }

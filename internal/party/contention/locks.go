@@ -19,9 +19,10 @@ var errQueueFull = errors.New("the lock's queue is full")
 // lockTable queues this node's transactions by row and columns, in arrival order. Only the first of a queue asks
 // the leader for a lease, so contention within one node needs no message. It is safe for concurrent use.
 type lockTable struct {
-	leader Leader
 	mutex  sync.Mutex
 	queues map[rowID]*lockQueue
+	// tableLockCounts counts the transactions that have locked each whole table.
+	tableLockCounts map[table.ID]int
 }
 
 type lockQueue struct {
@@ -33,6 +34,7 @@ type lockQueue struct {
 // rowLock is held or waits. The table's mutex protects the times and released.
 type rowLock struct {
 	row             rowID
+	tableID         table.ID
 	columns         table.ColumnSet
 	owner           *Ticket
 	acquisitionTime time.Time
@@ -46,8 +48,6 @@ type rowLock struct {
 	isExplicit bool
 	// isClaimed says that NOWAIT or SKIP LOCKED granted the row. Any other lock can follow another transaction's claim.
 	isClaimed bool
-	// isBulk selects Leader.AddBulkLock.
-	isBulk bool
 	// isFirst says that the owner has no earlier lock of the row. It releases no lock before its later ones.
 	isFirst bool
 }
@@ -96,20 +96,26 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 	}
 }
 
-// excludeClaims returns a lock without columns, which makes no transaction wait but counts for isLocked.
+// addPassiveLock returns a lock without columns, which makes no transaction wait but counts for isLocked.
 // It returns nil if owner has a sufficient lock.
-func (locks *lockTable) excludeClaims(id rowID, owner *Ticket, isExplicit, isBulk bool) *rowLock {
+func (locks *lockTable) addPassiveLock(tableID table.ID, id rowID, owner *Ticket, isExplicit bool) *rowLock {
 	locks.mutex.Lock()
 	defer locks.mutex.Unlock()
-	isSufficient := func(lock *rowLock) bool {
-		return lock.owner == owner && (lock.isExplicit || !isExplicit) && (isBulk || !lock.isBulk)
-	}
+	isSufficient := func(lock *rowLock) bool { return lock.owner == owner && (lock.isExplicit || !isExplicit) }
 	if queue := locks.queues[id]; queue != nil && slices.ContainsFunc(queue.locks, isSufficient) {
 		return nil
 	}
-	lock := &rowLock{row: id, owner: owner, isExplicit: isExplicit, isBulk: isBulk}
+	lock := &rowLock{row: id, tableID: tableID, owner: owner, isExplicit: isExplicit}
 	locks.appendLock(lock)
 	return lock
+}
+
+func (locks *lockTable) countTableLock(id table.ID, increase int) {
+	locks.mutex.Lock()
+	defer locks.mutex.Unlock()
+	if locks.tableLockCounts[id] += increase; locks.tableLockCounts[id] == 0 {
+		delete(locks.tableLockCounts, id)
+	}
 }
 
 // appendLock requires the mutex.
@@ -119,18 +125,9 @@ func (locks *lockTable) appendLock(lock *rowLock) *lockQueue {
 		queue = &lockQueue{}
 		locks.queues[lock.row] = queue
 	}
-	if lock.isBulk && len(queue.locks) == 0 {
-		locks.leader.AddBulkLock(lease.ID(lock.row))
-	} else if !lock.isBulk && queue.hasOnlyBulkLocks() {
-		locks.leader.SetLocked(lease.ID(lock.row), true)
-	}
 	lock.isFirst = !slices.ContainsFunc(queue.locks, func(earlier *rowLock) bool { return earlier.owner == lock.owner })
 	queue.locks = append(queue.locks, lock)
 	return queue
-}
-
-func (queue *lockQueue) hasOnlyBulkLocks() bool {
-	return !slices.ContainsFunc(queue.locks, func(lock *rowLock) bool { return !lock.isBulk })
 }
 
 // findLastBlocker returns the last of the earlier locks that lock has to wait for, and their number.
@@ -143,12 +140,12 @@ func (queue *lockQueue) findLastBlocker(lock *rowLock, now time.Time) (blocker *
 	return blocker, count
 }
 
-// isLocked reports whether another transaction than owner holds or waits for any lock of the row, expired or not,
-// that does not follow an explicit lock of owner.
-func (locks *lockTable) isLocked(id rowID, owner *Ticket) bool {
+// isLocked reports whether another transaction holds or waits for any lock of the claim's row, expired or not, or has locked its table.
+// A lock that follows an explicit one of the claim's owner does not count.
+func (locks *lockTable) isLocked(claim *rowLock) bool {
 	locks.mutex.Lock()
 	defer locks.mutex.Unlock()
-	return locks.queues[id].refusesClaim(owner)
+	return locks.refusesClaim(claim)
 }
 
 // isOwnedBy reports whether owner has claimed the row.
@@ -159,12 +156,15 @@ func (locks *lockTable) isOwnedBy(id rowID, owner *Ticket) bool {
 	return queue != nil && slices.ContainsFunc(queue.locks, func(lock *rowLock) bool { return lock.owner == owner && lock.isClaimed })
 }
 
-func (queue *lockQueue) refusesClaim(owner *Ticket) bool {
-	if queue == nil {
-		return false
+// refusesClaim requires the mutex.
+func (locks *lockTable) refusesClaim(claim *rowLock) bool {
+	if queue := locks.queues[claim.row]; queue != nil {
+		if index := slices.IndexFunc(queue.locks, func(lock *rowLock) bool { return lock.owner != claim.owner || lock.isExplicit }); index >= 0 {
+			return queue.locks[index].owner != claim.owner
+		}
 	}
-	index := slices.IndexFunc(queue.locks, func(lock *rowLock) bool { return lock.owner != owner || lock.isExplicit })
-	return index >= 0 && queue.locks[index].owner != owner
+	holderCount := locks.tableLockCounts[claim.tableID]
+	return holderCount > 1 || holderCount == 1 && !claim.owner.HasTableLock(claim.tableID)
 }
 
 // hasWaiters reports whether another transaction needs the columns of one of held.
@@ -180,7 +180,7 @@ func (locks *lockTable) hasWaiters(held []*rowLock) bool {
 func (locks *lockTable) tryLock(lock *rowLock) bool {
 	locks.mutex.Lock()
 	defer locks.mutex.Unlock()
-	if locks.queues[lock.row].refusesClaim(lock.owner) {
+	if locks.refusesClaim(lock) {
 		return false
 	}
 	locks.appendLock(lock)
@@ -210,13 +210,9 @@ func (locks *lockTable) releaseLocks(held []*rowLock) {
 		queue.locks = slices.DeleteFunc(queue.locks, func(other *rowLock) bool { return other == lock })
 		if len(queue.locks) == 0 {
 			delete(locks.queues, lock.row)
-			locks.leader.SetLocked(lease.ID(lock.row), false)
 			continue
 		}
 		queue.wakeWaiters(lock)
-		if !lock.isBulk && queue.hasOnlyBulkLocks() {
-			locks.leader.AddBulkLock(lease.ID(lock.row))
-		}
 	}
 }
 

@@ -12,14 +12,13 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/lease"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // Leader is the part of lease.Client that a Scheduler uses.
 type Leader interface {
 	Acquire(ctx context.Context, ids []lease.ID) (*lease.Lease, error)
-	TryAcquire(ctx context.Context, ids []lease.ID, count int, height proof.Height, needsPoll bool) (*lease.Lease, error)
-	SetLocked(id lease.ID, isLocked bool)
-	AddBulkLock(id lease.ID)
+	TryAcquire(ctx context.Context, ids []lease.ID, count int, height proof.Height) (*lease.Lease, error)
 	GetLastSlot() *lease.Slot
 	ReportExposure(exposure time.Duration)
 }
@@ -54,7 +53,7 @@ type Scheduler struct {
 // NewScheduler returns a Scheduler that knows no contended row.
 func NewScheduler(config Config) *Scheduler {
 	return &Scheduler{
-		config: config, window: readWindow{leader: config.Leader}, locks: lockTable{leader: config.Leader, queues: map[rowID]*lockQueue{}},
+		config: config, window: readWindow{leader: config.Leader}, locks: lockTable{queues: map[rowID]*lockQueue{}, tableLockCounts: map[table.ID]int{}},
 		hot: hotRows{rows: map[rowID]*hotRow{}, countsByParty: map[proof.PartyID]int{}},
 	}
 }

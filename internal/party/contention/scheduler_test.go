@@ -2,7 +2,6 @@ package contention
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -25,22 +24,14 @@ var priceColumn, stockColumn = table.NewColumnSet(2), table.NewColumnSet(3)
 type fakeLeader struct {
 	requests [][]lease.ID
 	slot     atomic.Pointer[lease.Slot]
-	// lockStates holds the last argument of SetLocked for each lease.ID.
-	lockStates sync.Map
 }
-
-func (leader *fakeLeader) SetLocked(id lease.ID, isLocked bool) {
-	leader.lockStates.Store(id, isLocked)
-}
-
-func (leader *fakeLeader) AddBulkLock(id lease.ID) { leader.SetLocked(id, true) }
 
 func (leader *fakeLeader) Acquire(_ context.Context, ids []lease.ID) (*lease.Lease, error) {
 	leader.requests = append(leader.requests, ids)
 	return &lease.Lease{IDs: ids}, nil
 }
 
-func (leader *fakeLeader) TryAcquire(ctx context.Context, ids []lease.ID, count int, _ proof.Height, _ bool) (*lease.Lease, error) {
+func (leader *fakeLeader) TryAcquire(ctx context.Context, ids []lease.ID, count int, _ proof.Height) (*lease.Lease, error) {
 	return leader.Acquire(ctx, ids[:min(count, len(ids))])
 }
 
@@ -264,21 +255,6 @@ func TestClaimsSkipOrRefuseLockedRows(t *testing.T) {
 		require.ErrorIs(t, err, txn.ErrLocked)
 		_, _, err = f.lockRows(txn.LockRequest{Rows: f.listRows(stockColumn, 4), Mode: txn.LockOrFail})
 		require.NoError(t, err)
-	})
-}
-
-func TestLockWithoutALeaseIsReportedToTheLeader(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		rows := f.listRows(stockColumn, 1)
-		id := lease.ID(newRowID(f.schema.ID, rows[0].Key))
-		ticket, _, err := f.lockRows(txn.LockRequest{Rows: rows})
-		require.NoError(t, err)
-		isLocked, _ := f.leader.lockStates.Load(id)
-		require.Equal(t, true, isLocked)
-		ticket.Release()
-		isLocked, _ = f.leader.lockStates.Load(id)
-		require.Equal(t, false, isLocked)
-		require.Empty(t, f.leader.requests)
 	})
 }
 

@@ -32,12 +32,7 @@ type Ticket struct {
 	locks        []*rowLock
 	leases       []*lease.Lease
 	lockingStart statementStart
-	// writeLockCount and sourceLockCount count the locks of ExcludeClaimsOfWrite and ExcludeClaimsOfSource, which last until Release.
-	writeLockCount, sourceLockCount int
-	// rowCount counts the distinct rows of locks, and sourceRowCount those that ExcludeClaimsOfSource locked first.
-	rowCount, sourceRowCount int
-	// hasPolled says that the leader has polled the nodes for the last statement with NOWAIT or SKIP LOCKED.
-	hasPolled bool
+	tables       []tableLocks
 	// hasExposedRead says that the transaction has read a contended column whose writers no lock excludes.
 	hasExposedRead bool
 	// windowTime is when the transaction first read a column that is written in slots, or zero.
@@ -150,7 +145,7 @@ func (ticket *Ticket) LockRows(ctx context.Context, progress txn.Progress, reque
 	err := ticket.WaitForReads(ctx)
 	if err == nil && len(reads) < len(request.Rows) {
 		for _, row := range request.Rows {
-			ticket.ExcludeClaims(row, false)
+			ticket.AddPassiveLock(row, false)
 		}
 	}
 	return request.Rows, err
@@ -213,11 +208,11 @@ func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (pr
 	for index, read := range reads {
 		if !read.needsLock {
 			if read.isLocking {
-				ticket.excludeClaimsByID(read.id, false, false)
+				ticket.addPassiveLockByID(read.Schema.ID, read.id, false)
 			}
 			continue
 		}
-		lock := &rowLock{row: read.id, columns: read.Columns, owner: ticket, isExplicit: read.isLocking}
+		lock := &rowLock{row: read.id, tableID: read.Schema.ID, columns: read.Columns, owner: ticket, isExplicit: read.isLocking}
 		hasWaited, err := scheduler.locks.acquireLock(ctx, lock, deadline)
 		ticket.addLock(lock)
 		if err != nil {
@@ -285,7 +280,7 @@ func (scheduler *Scheduler) refuseLock(row txn.RowAccess) error {
 func (ticket *Ticket) addLock(lock *rowLock) {
 	ticket.locks = append(ticket.locks, lock)
 	if lock.isFirst {
-		ticket.rowCount++
+		ticket.getTableLocks(lock.tableID).rowCount++
 	}
 }
 
@@ -296,7 +291,7 @@ func (ticket *Ticket) releaseFrom(lockCount, leaseCount int) {
 	}
 	for _, lock := range ticket.locks[lockCount:] {
 		if lock.isFirst {
-			ticket.rowCount--
+			ticket.getTableLocks(lock.tableID).rowCount--
 		}
 	}
 	ticket.scheduler.locks.releaseLocks(ticket.locks[lockCount:])
@@ -306,6 +301,7 @@ func (ticket *Ticket) releaseFrom(lockCount, leaseCount int) {
 // Release implements txn.Ticket.
 func (ticket *Ticket) Release() {
 	ticket.releaseFrom(0, 0)
+	ticket.releaseTableLocks()
 	for _, read := range ticket.reads {
 		if !ticket.hasFailed && !read.isSelection {
 			read.history.recordTransaction(ticket.hasCommit, read.isModified)

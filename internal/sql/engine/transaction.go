@@ -177,7 +177,7 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 	err = run(transaction)
 	if err == nil {
 		if !isAutocommit {
-			transaction.ExcludeClaimsOfWrites(mark)
+			transaction.LockWrittenRows(mark)
 		}
 		return nil
 	}

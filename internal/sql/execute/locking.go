@@ -57,12 +57,12 @@ func (program *Program) LockRows(environment *Environment) (err error) {
 	transaction, request := environment.Transaction, txn.LockRequest{Mode: program.query.LockMode}
 	// After a wait the query may select other rows, such as the next one of a queue.
 	for range maxLockAttempts {
-		rows := program.findLockedRows(*environment)
+		rows, isComplete := program.findLockedRows(*environment)
 		if len(rows) > MaxLockedRows {
 			if request.Mode == txn.LockOrFail {
 				return sqlerror.NewNotSupportedError("NOWAIT on more than %d rows", MaxLockedRows)
 			}
-			transaction.ExcludeClaims(rows, false)
+			program.addPassiveLocks(transaction, rows, isComplete)
 			return nil
 		}
 		if slices.EqualFunc(rows, request.Rows, func(left, right txn.RowAccess) bool { return bytes.Equal(left.Key, right.Key) }) {
@@ -73,30 +73,27 @@ func (program *Program) LockRows(environment *Environment) (err error) {
 		if _, err := transaction.LockRows(environment.Statement.Cancel, request); err != nil || transaction.Height() == height {
 			return err
 		}
-		request.IsContinuation = true
 	}
 	return nil
+}
+
+// addPassiveLocks takes the result of findLockedRows. Without all rows, it locks every table that FOR UPDATE applies to.
+func (program *Program) addPassiveLocks(transaction *txn.Transaction, rows []txn.RowAccess, isComplete bool) {
+	for _, row := range rows {
+		transaction.AddPassiveLock(row, false)
+	}
+	for _, source := range program.query.Tables {
+		if !isComplete && source.IsLocked && source.Schema != nil {
+			transaction.LockTable(source.Schema.ID)
+		}
+	}
 }
 
 // locksScannedRows reports whether a scan of source excludes NOWAIT and SKIP LOCKED from each row that it produces.
 // Such a scan stays on the statement's goroutine.
 func (executor *executor) locksScannedRows(source *plan.Table) bool {
 	needsLock := source.IsLocked && executor.shared.LocksInScans || source.IsShareLocked && !source.IsLocked
-	return needsLock && executor.worker == nil && executor.shared.extraRowCount == 0 && executor.transaction.CanExcludeClaims(executor.isWriteSource())
-}
-
-// isWriteSource reports whether the scans belong to a write statement.
-func (executor *executor) isWriteSource() bool {
-	return executor.shared.LocksInScans && !executor.transaction.IsReadOnly()
-}
-
-// lockScannedRow requires locksScannedRows.
-func (executor *executor) lockScannedRow(row txn.RowAccess, isShared bool) {
-	if executor.isWriteSource() {
-		executor.transaction.ExcludeClaimsOfSource(row, isShared)
-	} else {
-		executor.transaction.ExcludeClaims([]txn.RowAccess{row}, isShared)
-	}
+	return needsLock && executor.worker == nil && executor.shared.extraRowCount == 0 && executor.transaction.NeedsPassiveLocks(source.Schema.ID)
 }
 
 // encodeSelection returns txn.LockRequest.Selection. Queries that differ only in their conditions' form get the same
@@ -112,9 +109,9 @@ func (program *Program) encodeSelection(parameters []scalar.Parameter) []byte {
 	return selection
 }
 
-// findLockedRows returns at most txn.MaxClaimExclusions distinct rows, and records no read.
+// findLockedRows returns at most txn.MaxRowLocks distinct rows, and records no read.
 // Locks are advisory, so an error of the query itself is left for Run to report.
-func (program *Program) findLockedRows(environment Environment) (rows []txn.RowAccess) {
+func (program *Program) findLockedRows(environment Environment) (rows []txn.RowAccess, isComplete bool) {
 	environment.Transaction = txn.BeginReadOnly(environment.Transaction.Snapshot())
 	pooled := program.acquireInstance(environment)
 	pooled.statement.AddWarning = nil
@@ -129,7 +126,7 @@ func (program *Program) findLockedRows(environment Environment) (rows []txn.RowA
 			rows[index].Columns |= columns
 			return nil
 		}
-		if len(rows) == txn.MaxClaimExclusions {
+		if len(rows) == txn.MaxRowLocks {
 			return errTooManyLockedRows
 		}
 		rowIndexes[rowKey{schema.ID, string(key)}] = len(rows)
@@ -145,7 +142,7 @@ func (program *Program) findLockedRows(environment Environment) (rows []txn.RowA
 	}
 	program.releaseInstance(pooled)
 	if err != nil && !errors.Is(err, errTooManyLockedRows) {
-		return nil
+		return nil, true
 	}
-	return rows
+	return rows, err == nil
 }

@@ -232,7 +232,7 @@ func (scan *scanOperator) filterRow(key []byte) error {
 		}
 	}
 	if source.HasLock() && scan.locksScannedRows(source) {
-		scan.lockScannedRow(txn.RowAccess{Schema: scan.schema, Key: key}, !source.IsLocked)
+		scan.transaction.AddPassiveLock(txn.RowAccess{Schema: scan.schema, Key: key}, !source.IsLocked)
 	}
 	if scan.shared.visitLockedRow != nil && source.IsLocked {
 		if err := scan.shared.visitLockedRow(scan.schema, key, scan.filter.columns); err != nil {

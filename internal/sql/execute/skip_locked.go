@@ -55,14 +55,14 @@ func (program *Program) claimRows(environment Environment) (map[string]bool, err
 	}
 	transaction, keys := environment.Transaction, map[string]bool{}
 	extraCount, claimedCount := minExtraCandidates, 0
-	for attempt := range maxLockAttempts {
+	for range maxLockAttempts {
 		request, err := program.listCandidates(environment, extraCount, nil)
 		if err != nil {
 			return nil, err
 		}
 		hasAllCandidates := len(request.Rows)-extraCount < request.Count || extraCount == maxExtraCandidates
 		request.Rows = slices.DeleteFunc(request.Rows, func(row txn.RowAccess) bool { return keys[string(row.Key)] })
-		request.Count, request.IsContinuation = max(request.Count-claimedCount, 0), attempt > 0
+		request.Count = max(request.Count-claimedCount, 0)
 		height := transaction.Height()
 		locked, err := transaction.LockRows(environment.Statement.Cancel, request)
 		if err != nil {

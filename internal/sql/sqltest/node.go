@@ -222,13 +222,11 @@ func (issued *ticket) PlanReads(progress txn.Progress, _ []txn.RowAccess) bool {
 
 func (*ticket) WaitForReads(context.Context) error { return nil }
 
-func (*ticket) ExcludeClaims(txn.RowAccess, bool) {}
+func (*ticket) AddPassiveLock(txn.RowAccess, bool) {}
 
-func (*ticket) ExcludeClaimsOfWrite(txn.RowAccess) {}
+func (*ticket) LockTable(table.ID) {}
 
-func (*ticket) ExcludeClaimsOfSource(txn.RowAccess, bool) {}
-
-func (*ticket) CanExcludeClaims(bool) bool { return true }
+func (*ticket) HasTableLock(table.ID) bool { return false }
 
 func (*ticket) Release() {}
 
