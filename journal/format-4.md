@@ -14,3 +14,13 @@ These choices were reasoned, not measured, except where they cite [cold-state](c
 | Where are a base's runs committed? | A new root in the statement, which would wait for the merge | A system row that a quorum's reports update |
 | How does an upgraded network get its first run? | From all history, which a pruned node lacks | From the state at the activation. The frozen key index proves earlier heights |
 | What does a run keep for proofs of past heights? | Each entry's first height, about 4 bytes | The distance to its first version, usually one byte |
+
+## Checks of the specification's costs
+
+One core of a loaded Xeon VM, with Go 1.26's standard library, in a throwaway benchmark of the same primitives.
+
+| Item | Result | Consequence |
+|---|---|---|
+| Hashing, unwrapping and decrypting a payload of 64 bytes | 3.4-3.5 µs, and 3.9 KB in 15 allocations | The target of a million rows a second on 4 cores leaves 0.5 µs for the scan. The implementation must avoid those allocations, or cache plaintexts |
+| Wrapping and unwrapping one set key | 0.26 ms. The key has 1,216 bytes and the result 1,168, as specified | Sets must be reused |
+| False positives of a page's filter at 16, 18 and 24 bits per entry | 0.085%, 0.041% and 0.006% | The first draft's 16 bits for the oldest run gave 0.14% over ten runs. With 18 it is 0.096% |
