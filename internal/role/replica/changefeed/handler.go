@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
@@ -47,7 +48,12 @@ func NewHandler(replica Replica) http.Handler {
 			httpapi.WriteError(response, http.StatusServiceUnavailable, fmt.Errorf("this node already has %d subscribers", maxSubscribers))
 			return
 		}
-		ctx, query := request.Context(), request.URL.Query()
+		ctx := request.Context()
+		query, err := parseQuery(request.URL.RawQuery)
+		if err != nil {
+			httpapi.WriteError(response, http.StatusBadRequest, err)
+			return
+		}
 		for _, name := range query["table"] {
 			if parsed := parseName(name); !httpapi.GetGrant(ctx).AllowsTable(parsed.Database, parsed.Table) {
 				httpapi.WriteError(response, http.StatusForbidden, fmt.Errorf("the token does not cover table=%q", name))
@@ -63,6 +69,25 @@ func NewHandler(replica Replica) http.Handler {
 			panic(http.ErrAbortHandler)
 		}
 	})
+}
+
+// parseQuery refuses what the feed would otherwise ignore, such as a filter that the consumer takes to be in effect.
+func parseQuery(rawQuery string) (url.Values, error) {
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+	}
+	for name, values := range query {
+		switch {
+		case name != "table" && name != "cursor" && name != "follow":
+			return nil, fmt.Errorf("%w: unknown parameter %.100q, expected table, cursor or follow", ErrInvalidRequest, name)
+		case name != "table" && len(values) > 1:
+			return nil, fmt.Errorf("%w: parameter %s occurs %d times, expected once", ErrInvalidRequest, name, len(values))
+		case name == "follow" && values[0] != "true" && values[0] != "false":
+			return nil, fmt.Errorf("%w: follow=%.100q, expected true or false", ErrInvalidRequest, values[0])
+		}
+	}
+	return query, nil
 }
 
 // openAtReplica is Open, but tells a cursor that this node has yet to reach from one of a longer, abandoned branch.

@@ -3,6 +3,7 @@ package changefeed
 import (
 	"bytes"
 	"context"
+	"net/http"
 	"net/http/httptest"
 	"testing"
 	"time"
@@ -65,4 +66,15 @@ func TestStreamSendsProgressWhileSkippingToCursor(t *testing.T) {
 	response = &flushRecorder{ResponseRecorder: httptest.NewRecorder()}
 	require.ErrorIs(t, streamEvents(ctx, response, currentReplica{}, openFeed(expected.Cursor), false), context.Canceled)
 	require.Len(t, response.flushes, 1, "a canceled request ends the scan")
+}
+
+func TestFeedRefusesParametersThatItWouldIgnore(t *testing.T) {
+	for query, expected := range map[string]string{
+		"from_height=300": "from_height", "cursor=now&cursor=start": "occurs 2 times", "follow=0": "expected true or false", "cursor=now;follow=false": "semicolon", "cursor=%zz": "escape",
+	} {
+		response := httptest.NewRecorder()
+		NewHandler(nil).ServeHTTP(response, httptest.NewRequest(http.MethodGet, Path+"?table=acme.parts&"+query, nil))
+		require.Equal(t, http.StatusBadRequest, response.Code, query)
+		require.Contains(t, response.Body.String(), expected)
+	}
 }
