@@ -103,8 +103,7 @@ func (value *columnValue) evaluate(ctx *scalar.Context, placeholders []scalar.Pa
 	case literal == nil:
 		return table.Value{}, newNoDefaultError(value.column)
 	}
-	literalType := literal.GetType()
-	return scalar.Assign(ctx, value.column, literal.Value, &literalType)
+	return scalar.AssignParameter(ctx, value.column, literal)
 }
 
 // columnResolver binds DEFAULT(column), VALUES(column) and the names of selectSourceColumns.

@@ -27,6 +27,32 @@ func Assign(ctx *Context, column *table.Column, value table.Value, source *Type)
 	return column.Convert(value)
 }
 
+// AssignParameter is Assign for a parameter. The forms in which applications usually send a column's value need no type.
+func AssignParameter(ctx *Context, column *table.Column, parameter *Parameter) (table.Value, error) {
+	if value, isUsual := parameter.readUsualForm(&column.Type); isUsual {
+		if converted, err := column.Convert(value); err == nil {
+			return converted, nil
+		}
+	}
+	source := parameter.GetType()
+	return Assign(ctx, column, parameter.Value, &source)
+}
+
+// readUsualForm returns what convertForAssignment would, or a value that table.Type.Convert treats alike.
+func (parameter *Parameter) readUsualForm(target *table.Type) (_ table.Value, isUsual bool) {
+	switch value := parameter.Value; {
+	case parameter.Form != FormPlain:
+	case value.IsExactNumber():
+		return value, (target.IsInteger() || target.Kind == table.TypeDecimal) && value.Sign() >= 0
+	case value.Kind() != table.KindString:
+	case target.Kind == table.TypeVarChar:
+		return value, len(value.Text()) <= int(target.Length)
+	case target.Kind == table.TypeDatetime && len(value.Text()) <= len("2006-01-02 15:04:05.000000"):
+		return table.ParseDatetime(value.Text())
+	}
+	return null, false
+}
+
 // EvaluateAssignment is Assign for the value of node, whose guard digits count if the column can hold them.
 func EvaluateAssignment(ctx *Context, column *table.Column, node *Expr) (table.Value, error) {
 	value, source := ctx.evaluateForConversion(node, column.Type.Kind)

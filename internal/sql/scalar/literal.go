@@ -36,7 +36,9 @@ func newBoolean(isTrue bool) *Expr { return NewConstant(table.NewBool(isTrue), B
 // ParseNumber parses a numeric literal with MySQL's types: BIGINT if it fits, then BIGINT UNSIGNED, then
 // DECIMAL, and DOUBLE only with an exponent.
 func ParseNumber(text string) (number table.Value, isValid bool) {
-	if strings.ContainsAny(text, "eE") {
+	if integer, isShort := parseShortInteger(text); isShort {
+		return table.NewInt(integer), true
+	} else if strings.ContainsAny(text, "eE") {
 		number, err := DoubleType.Parse(text)
 		return number, err == nil
 	}
@@ -50,6 +52,18 @@ func ParseNumber(text string) (number table.Value, isValid bool) {
 	}
 	number = number.Rescale(min(number.Scale(), table.MaxDecimalScale))
 	return number, expr.IsWithinDecimalLimits(number)
+}
+
+// parseShortInteger accepts only digits, and too few of them to overflow.
+func parseShortInteger(text string) (integer int64, isShort bool) {
+	const maxDigitCount = 18
+	for _, character := range []byte(text) {
+		if character < '0' || character > '9' {
+			return 0, false
+		}
+		integer = 10*integer + int64(character-'0')
+	}
+	return integer, text != "" && len(text) <= maxDigitCount
 }
 
 // ParseNumericLiteral is ParseNumber, except that the text of a DOUBLE loses no digit.
