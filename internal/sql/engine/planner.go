@@ -25,9 +25,9 @@ import (
 // statementPlan is immutable and shared by all connections.
 type statementPlan struct {
 	// Either query or write is set.
-	query   *execute.Program
-	columns []wire.Column
-	write   dml.Plan
+	query  *execute.Program
+	result wire.ColumnSet
+	write  dml.Plan
 	// privileges are checked before each execution.
 	privileges []tablePrivilege
 	// usesSnapshot says that the statement names a table or view, or returns the snapshot's height.
@@ -157,7 +157,7 @@ func (planner *planner) planStatement(tree ast.Statement) (err error) {
 	if err != nil {
 		return err
 	}
-	planner.columns = describeColumns(query.Columns)
+	planner.result.Columns = describeColumns(query.Columns)
 	headerSize := 0
 	for _, column := range query.Columns {
 		headerSize += len(column.Table) + len(column.Name)

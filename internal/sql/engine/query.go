@@ -104,7 +104,7 @@ func (execution *execution) skipSideEffect() bool {
 
 // sendRows writes a result set without its end.
 func (execution *execution) sendRows(planned *statementPlan) (err error) {
-	execution.session.beginResultSet(planned.columns)
+	execution.session.beginResultSet(&planned.result)
 	execution.ctx.Reset(&execution.scalar, nil)
 	execution.resultColumns = planned.query.Query().Columns
 	execution.foundRowCount, err = planned.query.Run(execution.environment, execution.sendRow)
@@ -160,7 +160,7 @@ func (execution *execution) readSingleRow(planned *statementPlan) (values []tabl
 func (execution *execution) executeSelectInto(cached *statement, variables ast.Variables) error {
 	var values []table.Value
 	_, err := execution.runPlanned(cached, cached.parsed.Tree, false, func(planned *statementPlan) (err error) {
-		if len(variables) > 0 && len(variables) != len(planned.columns) {
+		if len(variables) > 0 && len(variables) != len(planned.result.Columns) {
 			return sqlerror.NewError(sqlerror.CodeSetOperandColumns, "The used SELECT statements have a different number of columns")
 		} else if err := execution.lockSelectedRows(cached, planned); err != nil {
 			return err

@@ -41,7 +41,7 @@ func (session *Session) getHeight() proof.Height {
 
 // beginResultSet starts a result set that is labeled with the statement's height, and
 // raises a warning if it is stale. Write the rows to the connection.
-func (session *Session) beginResultSet(columns []wire.Column) {
+func (session *Session) beginResultSet(columns *wire.ColumnSet) {
 	if statement := &session.statement; !statement.hasSnapshot && statement.commit.Position == 0 {
 		statement.isStale = session.engine.node.BeginRead(session.Context())
 		statement.height = session.engine.node.Store().Height()
@@ -77,7 +77,7 @@ func newCountColumn(name string) wire.Column {
 	return wire.Column{Name: name, Type: wire.TypeBigInt, CollationID: wire.CollationBinary, Flags: wire.FlagUnsigned, MaxLength: 20}
 }
 
-var receiptColumns = []wire.Column{newCountColumn("affected_rows"), newCountColumn("last_insert_id"), newTextColumn("receipt")}
+var receiptColumns = &wire.ColumnSet{Columns: []wire.Column{newCountColumn("affected_rows"), newCountColumn("last_insert_id"), newTextColumn("receipt")}}
 
 var receiptBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -146,7 +146,7 @@ func (session *Session) writeTextRows(names []string, rows ...[]string) error {
 }
 
 func (session *Session) writeRows(columns []wire.Column, rows [][]string) error {
-	session.beginResultSet(columns)
+	session.beginResultSet(&wire.ColumnSet{Columns: columns})
 	for _, row := range rows {
 		session.conn.BeginRow()
 		for _, text := range row {

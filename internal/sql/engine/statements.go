@@ -170,7 +170,7 @@ func (execution *execution) describeQuery(cached *statement) ([]wire.Column, err
 	} else if err != nil {
 		return nil, err
 	}
-	return planned.columns, nil
+	return planned.result.Columns, nil
 }
 
 func (prepared *preparedStatement) loadStatement(execution *execution) *statement {

@@ -106,33 +106,41 @@ type Label struct {
 	Suffix []byte
 }
 
-func (conn *Conn) writeColumns(columns []Column, label Label) {
-	const fixedFieldsSize = 12
+// writeColumns describes the parameters or the result of a prepared statement.
+func (conn *Conn) writeColumns(columns []Column) {
 	for index := range columns {
-		column := &columns[index]
-		conn.beginPacket()
-		output := conn.output
-		for position, name := range [...]string{"def", column.Database, column.Table, column.OriginalTable, column.Name, column.OriginalName} {
-			name, _ = conn.ResultEncoding.encodeText(name)
-			var suffix []byte
-			if label.Field == LabelField(position+1) {
-				suffix = label.Suffix
-			}
-			output = append(append(appendLength(output, uint64(len(name)+len(suffix))), name...), suffix...)
-		}
-		collationID, maxLength := column.CollationID, column.MaxLength
-		if conn.HasBinaryResults {
-			collationID = CollationBinary
-		} else if conn.ResultEncoding == EncodingLatin1 && collationID != CollationBinary {
-			collationID, maxLength = collationLatin1, maxLength/utf8.UTFMax
-		}
-		output = appendFixed(append(output, fixedFieldsSize), uint64(collationID), 2)
-		output = appendFixed(output, uint64(maxLength), 4)
-		output = appendFixed(append(output, byte(column.Type)), uint64(column.Flags), 2)
-		conn.output = append(output, column.Scale, 0, 0)
-		conn.endPacket()
+		conn.writeColumn(&columns[index], Label{})
 	}
 	if len(columns) > 0 {
 		conn.writeEOF()
 	}
+}
+
+// writeColumn returns the offset of the label's suffix in the output.
+func (conn *Conn) writeColumn(column *Column, label Label) (suffixOffset int) {
+	const fixedFieldsSize = 12
+	conn.beginPacket()
+	output := conn.output
+	for position, name := range [...]string{"def", column.Database, column.Table, column.OriginalTable, column.Name, column.OriginalName} {
+		name, _ = conn.ResultEncoding.encodeText(name)
+		if label.Field != LabelField(position+1) {
+			output = appendLengthPrefixed(output, name)
+			continue
+		}
+		output = append(appendLength(output, uint64(len(name)+len(label.Suffix))), name...)
+		suffixOffset = len(output)
+		output = append(output, label.Suffix...)
+	}
+	collationID, maxLength := column.CollationID, column.MaxLength
+	if conn.HasBinaryResults {
+		collationID = CollationBinary
+	} else if conn.ResultEncoding == EncodingLatin1 && collationID != CollationBinary {
+		collationID, maxLength = collationLatin1, maxLength/utf8.UTFMax
+	}
+	output = appendFixed(append(output, fixedFieldsSize), uint64(collationID), 2)
+	output = appendFixed(output, uint64(maxLength), 4)
+	output = appendFixed(append(output, byte(column.Type)), uint64(column.Flags), 2)
+	conn.output = append(output, column.Scale, 0, 0)
+	conn.endPacket()
+	return suffixOffset
 }

@@ -60,16 +60,18 @@ func (conn *Conn) writeEOF() {
 	conn.endPacket()
 }
 
-// BeginResultSet starts a result set with at least one column. The caller keeps
-// columns unchanged until EndResultSet. Each row is written with BeginRow, one
+// BeginResultSet starts a result set with at least one column.
+// Each row is written with BeginRow, one
 // Append call per column, and EndRow; the connection chooses the text or the
 // binary row format.
-func (conn *Conn) BeginResultSet(columns []Column, label Label) {
+func (conn *Conn) BeginResultSet(set *ColumnSet, label Label) {
+	columns := set.Columns
 	conn.result = resultState{isBinary: conn.result.isBinary, columns: columns, start: len(conn.output), startSequence: conn.sequence}
 	conn.beginPacket()
 	conn.output = appendLength(conn.output, uint64(len(columns)))
 	conn.endPacket()
-	conn.writeColumns(columns, label)
+	conn.writeColumnSet(set, label)
+	conn.writeEOF()
 }
 
 // EndResultSet completes the result set with the current Status and WarningCount.

@@ -77,8 +77,8 @@ func (conn *Conn) prepareStatement(session Session, text string) error {
 	for index := range placeholders {
 		placeholders[index] = describePlaceholder(conn.login)
 	}
-	conn.writeColumns(placeholders, Label{})
-	conn.writeColumns(columns, Label{})
+	conn.writeColumns(placeholders)
+	conn.writeColumns(columns)
 	return nil
 }
 

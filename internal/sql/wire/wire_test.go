@@ -62,7 +62,7 @@ func (session echoSession) Query(text string) error {
 		return err
 	}
 	rowCount, _ := strconv.ParseUint(text, 10, 16)
-	conn.BeginResultSet([]Column{{Name: "n", Type: TypeInt}}, Label{})
+	conn.BeginResultSet(&ColumnSet{Columns: []Column{{Name: "n", Type: TypeInt}}}, Label{})
 	for index := range rowCount {
 		conn.BeginRow()
 		conn.AppendUint(index)
@@ -76,7 +76,7 @@ func (session echoSession) Query(text string) error {
 
 func (session echoSession) Execute(parameters []Parameter) error {
 	conn := session.conn
-	conn.BeginResultSet(slices.Repeat([]Column{{Type: TypeBlob}}, len(parameters)), Label{})
+	conn.BeginResultSet(&ColumnSet{Columns: slices.Repeat([]Column{{Type: TypeBlob}}, len(parameters))}, Label{})
 	conn.BeginRow()
 	for _, parameter := range parameters {
 		switch parameter.Kind {
