@@ -46,10 +46,15 @@ type lexer struct {
 }
 
 // IsWordCharacter reports whether character can be part of a keyword, an unquoted identifier or a number.
-func IsWordCharacter(character byte) bool {
-	return character|0x20 >= 'a' && character|0x20 <= 'z' || character >= '0' && character <= '9' ||
-		character == '_' || character == '$' || character >= 0x80
-}
+func IsWordCharacter(character byte) bool { return wordCharacters[character] }
+
+var wordCharacters = func() (isWordCharacter [256]bool) {
+	for character := range isWordCharacter {
+		isWordCharacter[character] = character|0x20 >= 'a' && character|0x20 <= 'z' || character >= '0' && character <= '9' ||
+			character == '_' || character == '$' || character >= 0x80
+	}
+	return isWordCharacter
+}()
 
 func (lexer *lexer) readToken() token {
 	for lexer.offset < len(lexer.text) {

@@ -42,11 +42,11 @@ type Template struct {
 // scanner is the state of one pass over a statement.
 type scanner struct {
 	level
-	input          string // the unread part
-	previousWord   string
-	ansiQuotes     bool
-	namesSavepoint bool
-	isInsert       bool
+	input           string // the unread part
+	previousKeyword keywordSet
+	ansiQuotes      bool
+	namesSavepoint  bool
+	isInsert        bool
 	// isConservative keeps the literals of all select lists and the text of all rows. needsConservativePass asks for that.
 	isConservative, needsConservativePass bool
 	hasSelectedParameter                  bool
@@ -143,25 +143,25 @@ func (template *Template) finishSelectElement() {
 }
 
 // copyKeyword copies a word, and follows the clause that it starts.
-func (template *Template) copyKeyword(word string) {
+func (template *Template) copyKeyword(word string, keyword keywordSet) {
 	next := template.clause
 	switch {
 	case template.getLastByte() == '.':
-	case next == clauseInsertTarget && isOneOf(word, "values"):
+	case next == clauseInsertTarget && keyword.isIn(keywordValues):
 		next = clauseValues
-	case isOneOf(word, "select"):
+	case keyword.isIn(keywordSelect):
 		next = clauseSelectList
-	case isOneOf(word, "by", "rows", "range"):
+	case keyword.isIn(keywordsBeforeKeys):
 		next = clauseKeys
-	case isOneOf(word, "group"):
+	case keyword.isIn(keywordGroup):
 		// An expression of the select list must remain equal to its repetition in a later clause.
 		template.needsConservativePass = !template.isConservative && template.hasSelectedParameter
-	case next == clauseKeys && isOneOf(word, "having") && isOneOf(template.previousWord, "rollup"):
+	case next == clauseKeys && keyword.isIn(keywordHaving) && template.previousKeyword.isIn(keywordRollup):
 		// An expression of HAVING is NULL in a subtotal only if it remains equal to a key.
-	case next == clauseOther, next == clauseInsertTarget && isOneOf(word, "into"):
-	case next == clauseSelectList && isOneOf(word, "as"):
+	case next == clauseOther, next == clauseInsertTarget && keyword.isIn(keywordInto):
+	case next == clauseSelectList && keyword.isIn(keywordAs):
 		template.hasAlias = true
-	case next == clauseValues, isOneOf(word, "from", "where", "having", "limit", "union", "except", "intersect", "into", "on", "set", "window"):
+	case next == clauseValues, keyword.isIn(keywordsAfterClause):
 		next = clauseOther
 	}
 	if next == template.clause {
@@ -171,7 +171,7 @@ func (template *Template) copyKeyword(word string) {
 		template.copyInput(len(word))
 		template.clause, template.start, template.hasAlias = next, template.getMark(), false
 	}
-	template.previousWord = word
+	template.previousKeyword = keyword
 }
 
 func (template *Template) copyComma() {
@@ -182,8 +182,7 @@ func (template *Template) copyComma() {
 
 func (template *Template) openParenthesis() bool {
 	// The grammar or the result's type needs literals in these parentheses.
-	inner := level{keepsLiterals: template.keepsLiterals || template.clause == clauseKeys || isOneOf(template.previousWord,
-		"decimal", "char", "binary", "float", "time", "datetime", "now", "curtime", "current_timestamp", "utc_timestamp", "json_table")}
+	inner := level{keepsLiterals: template.keepsLiterals || template.clause == clauseKeys || template.previousKeyword.isIn(keywordsBeforeLiteralArguments)}
 	if template.clause == clauseValues {
 		template.start = template.getMark()
 	}

@@ -13,15 +13,6 @@ const whitespace = " \t\r\n"
 
 func isDigit(character byte) bool { return character >= '0' && character <= '9' }
 
-func isOneOf(word string, keywords ...string) bool {
-	for _, keyword := range keywords {
-		if len(word) == len(keyword) && strings.EqualFold(word, keyword) {
-			return true
-		}
-	}
-	return false
-}
-
 // trimBlanks removes leading white space and complete comments, except for those that MySQL executes.
 func trimBlanks(text string) string {
 	for {
@@ -98,7 +89,7 @@ func (template *Template) scanSymbol(symbol byte) bool {
 }
 
 func (template *Template) copyInput(length int) {
-	template.Text, template.input, template.previousWord = append(template.Text, template.input[:min(length, MaxLength+1)]...), template.input[length:], ""
+	template.Text, template.input, template.previousKeyword = append(template.Text, template.input[:min(length, MaxLength+1)]...), template.input[length:], 0
 }
 
 // skipInput separates two tokens by a space, unless the first one ends unambiguously.
@@ -117,7 +108,7 @@ func (template *Template) getLastByte() byte {
 }
 
 func (template *Template) measureWord(start int) int {
-	for start < len(template.input) && parse.IsWordCharacter(template.input[start]) {
+	for input := template.input; start < len(input) && parse.IsWordCharacter(input[start]); {
 		start++
 	}
 	return start
@@ -135,43 +126,44 @@ func (template *Template) addLiteral(literal scalar.Parameter, length int) {
 	} else {
 		template.hasNestedParameter = true
 	}
-	template.Text, template.input, template.previousWord = append(template.Text, '?'), suffix, ""
+	template.Text, template.input, template.previousKeyword = append(template.Text, '?'), suffix, 0
 	template.Parameters = append(template.Parameters, literal)
 }
 
 func (template *Template) scanWord() bool {
 	word := template.input[:template.measureWord(0)]
+	keyword := findKeyword(word)
 	switch suffix := template.input[len(word):]; {
 	case len(template.Text) == 0:
-		return template.scanVerb(word)
-	case isOneOf(word, "x") && strings.HasPrefix(suffix, "'"):
+		return template.scanVerb(word, keyword)
+	case keyword.isIn(keywordHexadecimalPrefix) && strings.HasPrefix(suffix, "'"):
 		digits, _, isTerminated := strings.Cut(suffix[1:], "'")
 		if !isTerminated {
 			return false
 		}
 		return template.addHexadecimal(digits, len("x''")+len(digits))
-	case isOneOf(word, "_binary") && strings.HasPrefix(strings.TrimPrefix(suffix, " "), "'"):
+	case keyword.isIn(keywordBinaryIntroducer) && strings.HasPrefix(strings.TrimPrefix(suffix, " "), "'"):
 		suffix = strings.TrimPrefix(suffix, " ")
 		content, length := parse.ReadQuoted(suffix)
 		template.addLiteral(scalar.Parameter{Value: table.NewString(content), Form: scalar.FormBinary}, len(template.input)-len(suffix)+length)
 		return length > 0
 	case template.isAtSavepointName():
 		template.takeSavepointName(word, len(word))
-	case isOneOf(word, "null") && template.isAtCellStart():
+	case keyword.isIn(keywordNull) && template.isAtCellStart():
 		template.addLiteral(scalar.Parameter{}, len(word))
 	default:
-		template.copyKeyword(word)
+		template.copyKeyword(word, keyword)
 	}
 	return true
 }
 
-func (template *Template) scanVerb(verb string) bool {
-	template.copyKeyword(verb)
-	if isOneOf(verb, "insert", "replace") {
+func (template *Template) scanVerb(verb string, keyword keywordSet) bool {
+	template.copyKeyword(verb, keyword)
+	if keyword.isIn(insertVerbs) {
 		template.clause, template.isInsert = clauseInsertTarget, true
 	}
-	template.namesSavepoint = isOneOf(verb, "savepoint", "release", "rollback")
-	return template.isInsert || template.namesSavepoint || isOneOf(verb, "select", "update", "delete", "begin", "commit", "start", "set", "with")
+	template.namesSavepoint = keyword.isIn(savepointVerbs)
+	return template.isInsert || template.namesSavepoint || keyword.isIn(otherVerbs)
 }
 
 func (template *Template) scanQuoted() bool {
@@ -186,7 +178,7 @@ func (template *Template) scanQuoted() bool {
 		return value != ""
 	}
 	isJSONPath := strings.HasSuffix(strings.TrimRight(table.NewBytes(template.Text).Text(), "> "), "-")
-	if isIdentifier || isJSONPath || isOneOf(template.previousWord, "as", "b", "collate", "date", "escape", "names", "separator", "time", "timestamp") {
+	if isIdentifier || isJSONPath || template.previousKeyword.isIn(keywordsBeforeLiteralString) {
 		template.copyInput(length)
 	} else {
 		template.addLiteral(scalar.Parameter{Value: table.NewString(value)}, length)
@@ -225,9 +217,9 @@ func (template *Template) addHexadecimal(digits string, length int) bool {
 }
 
 func (template *Template) isAtSavepointName() bool {
-	return template.namesSavepoint && isOneOf(template.previousWord, "savepoint")
+	return template.namesSavepoint && template.previousKeyword.isIn(keywordSavepoint)
 }
 
 func (template *Template) takeSavepointName(name string, length int) {
-	template.Text, template.input, template.previousWord, template.SavepointName = append(template.Text, 's'), template.input[length:], "", strings.Clone(name)
+	template.Text, template.input, template.previousKeyword, template.SavepointName = append(template.Text, 's'), template.input[length:], 0, strings.Clone(name)
 }
