@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
@@ -25,7 +26,8 @@ const (
 
 type transactionState struct {
 	// transaction is created by the first statement after BEGIN, so that its snapshot is fresh.
-	transaction *txn.Transaction
+	transaction          *txn.Transaction
+	hasPooledTransaction bool
 	// isExplicit is set by BEGIN, and holdsReadLocks by LOCK TABLES ... READ.
 	isExplicit, holdsReadLocks bool
 	// isProvisional is set while transaction serves a statement that has used no table, and would end with it.
@@ -189,9 +191,16 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 	return err
 }
 
+// readOnlyTransactionPool serves autocommit queries, to whose transaction nothing refers after the statement.
+var readOnlyTransactionPool = sync.Pool{New: func() any { return new(txn.Transaction) }}
+
 func (session *Session) beginTransaction(isWrite, isAutocommit bool) *txn.Transaction {
 	node := session.engine.node
-	if session.isReadOnly() || isAutocommit && !isWrite {
+	if isAutocommit && !isWrite {
+		pooled := readOnlyTransactionPool.Get().(*txn.Transaction)
+		*pooled, session.hasPooledTransaction = *txn.BeginReadOnly(node.Store().Snapshot()), true
+		return pooled
+	} else if session.isReadOnly() {
 		return txn.BeginReadOnly(node.Store().Snapshot())
 	}
 	membership := node.Ledger().Membership().At(node.Store().Height() + 1)
@@ -259,5 +268,8 @@ func (session *Session) closeTransaction() {
 	if session.transaction != nil {
 		session.transaction.Close()
 	}
-	session.transaction, session.hasStaleSnapshot = nil, false
+	if session.hasPooledTransaction {
+		readOnlyTransactionPool.Put(session.transaction)
+	}
+	session.transaction, session.hasStaleSnapshot, session.hasPooledTransaction = nil, false, false
 }
