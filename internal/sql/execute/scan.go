@@ -28,9 +28,9 @@ type scanOperator struct {
 	schema *table.Schema
 	emit   func() error
 	// exactFilter omits the conditions that the spans enforce, and inexactFilter has them.
-	exactFilter, inexactFilter rowFilter
-	isKeyLive, hasOneIndex     bool
-	sources                    map[*plan.ValueList]func() error
+	exactFilter, inexactFilter            rowFilter
+	isKeyLive, hasOneIndex, isPointLookup bool
+	sources                               map[*plan.ValueList]func() error
 	// pipeline is set if the scan may continue in parallel.
 	pipeline    *parallelPipeline
 	allowsCache bool
@@ -61,6 +61,7 @@ func (executor *executor) newScan(node *plan.Scan, emit func() error) *scanOpera
 	}
 	scan.producedKeys.account = scan.account
 	scan.allowsCache = allowsLookupCache(node) && !scan.isKeyLive
+	scan.isPointLookup = isPointLookup(node)
 	delete(executor.drivingScans, node)
 	for _, path := range node.Paths {
 		for index := range path.Prefix {
@@ -109,7 +110,9 @@ func (scan *scanOperator) run() (err error) {
 	}
 	scan.reader, scan.skipsLockedRows = scan.getReader(scan.node.Table), scan.isClaimingRows()
 	paths := scan.node.Paths
-	if scan.hasOneIndex {
+	if scan.isPointLookup && !scan.skipsLockedRows && scan.buildPointKey() {
+		err = scan.readPoint()
+	} else if scan.hasOneIndex {
 		err = scan.readPaths(paths)
 	} else {
 		for index := 0; index < len(paths) && err == nil; index++ {
