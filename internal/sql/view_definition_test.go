@@ -205,7 +205,7 @@ func TestViewOfAnEarlierReleaseKeepsItsRelaxedRules(t *testing.T) {
 	fixture := newViewFixture(t,
 		"CREATE TABLE products (id INT PRIMARY KEY, sku VARCHAR(20)) COLLATE utf8mb4_general_ci", "INSERT INTO products VALUES (1, 'birch'), (2, 's')",
 		"CREATE TABLE stock (id INT PRIMARY KEY, code VARCHAR(20) UNIQUE, quantity INT) COLLATE utf8mb4_unicode_ci", "INSERT INTO stock VALUES (1, 'BIRCH', 40), (2, 'ß', 2)")
-	// The expected results are those of the second release. Only utf8mb4_general_ci makes s equal to ß.
+	// The expected results are those of release 0.2.0. Only utf8mb4_general_ci makes s equal to ß.
 	for _, test := range []struct{ query, expected, creationError string }{
 		{"SELECT quantity FROM products JOIN stock ON sku = code", "42", "Error 1267"},
 		{"SELECT quantity FROM products JOIN stock ON code = sku", "40", "Error 1267"},

@@ -359,5 +359,5 @@ func TestListOfVersion2HeightsRepeatsKeyChangesAfterTheActivation(t *testing.T) 
 	dispute.ApplyAction(proof.ConfigAction{ActivateFormat: new(uint32(3))})
 	dispute.Countersign()
 	document := dispute.proveChanges(audit.Query{Table: offers, FromHeight: 1, Height: height})
-	require.NotContains(t, string(encodeJSON(t, document)), "key_changes_of", "the second release's checker rejects that member")
+	require.NotContains(t, string(encodeJSON(t, document)), "key_changes_of", "release 0.2.0's checker rejects that member")
 }

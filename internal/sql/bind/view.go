@@ -97,7 +97,7 @@ func (binder *Binder) markViewColumn(column *scalar.Expr) *scalar.Expr {
 	return column
 }
 
-// widenViewAnchor lets the text of a recursive table's column grow in unresolvedView. The second release did not limit its length.
+// widenViewAnchor lets the text of a recursive table's column grow in unresolvedView. Release 0.2.0 did not limit its length.
 func (binder *Binder) widenViewAnchor(column *scalar.Expr) *scalar.Expr {
 	if binder.unresolvedView == nil || !column.Type.IsCharacterString() {
 		return column

@@ -9,7 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// The expressions are built as the first release compiled them, or as a dishonest owner could store them.
+// The expressions are built as release 0.1.0 compiled them, or as a dishonest owner could store them.
 func TestInexactStoredChecksAreDiagnosed(t *testing.T) {
 	schema, err := ParseColumnsAndKeys("CREATE TABLE t (a INT PRIMARY KEY, b INT, u BIGINT UNSIGNED, y YEAR) COLLATE utf8mb4_bin")
 	require.NoError(t, err)

@@ -130,7 +130,7 @@ func chooseComparisonCollation(operands []*Expr) (table.Collation, error) {
 	if err == nil && merged.coercibility == coercibilityNone {
 		if column := findFirstTextColumn(operands); column != nil && column.AcceptsMixedCollations {
 			if slices.ContainsFunc(operands, isRowSubquery) {
-				return table.CollationBinary, nil // As in the second release.
+				return table.CollationBinary, nil // As in release 0.2.0.
 			}
 			return column.Collation, nil
 		}
@@ -157,7 +157,7 @@ func getSubqueryName(operand *Expr) string {
 func isRowSubquery(operand *Expr) bool { return getSubqueryName(operand) == NameRowSubquery }
 
 // findFirstTextColumn returns the type of the leftmost column that gives operands their collation, or nil.
-// It skips subqueries, whose collation the second release ignored.
+// It skips subqueries, whose collation release 0.2.0 ignored.
 func findFirstTextColumn(operands []*Expr) *Type {
 	for _, operand := range operands {
 		if !operand.Type.isIn(familyString) || operand.Type.Coercibility > CoercibilityColumn || getSubqueryName(operand) != "" {
