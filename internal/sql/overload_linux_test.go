@@ -39,6 +39,8 @@ func (costlyAdmission) AdmitTransaction(isOverdue bool) error {
 	return nil
 }
 
+func (costlyAdmission) CheckClients() error { return nil }
+
 func (costlyAdmission) AdmitWrite() error { return nil }
 
 func TestStandingQueueShedsNewTransactionsOnly(t *testing.T) {

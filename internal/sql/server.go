@@ -19,6 +19,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/base/descriptors"
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -46,10 +47,8 @@ type Config struct {
 	RequireTLS bool
 	// MaxConnections counts connections from the moment they are accepted. 0 selects the default.
 	MaxConnections int
-	// IsOverloaded may be nil. While it returns true, new connections are refused before their handshake.
-	IsOverloaded func() bool
-	Logger       *slog.Logger
-	Engine       engine.Config
+	Logger         *slog.Logger
+	Engine         engine.Config
 }
 
 // Server serves the MySQL protocol on one listener.
@@ -119,11 +118,21 @@ func (server *Server) GetQueueDelay() time.Duration {
 	return 0
 }
 
+func (server *Server) checkClients() error {
+	if admission := server.config.Engine.Admission; admission != nil {
+		return admission.CheckClients()
+	}
+	return nil
+}
+
 func (server *Server) superviseSessions(ctx context.Context) {
 	for ticks := time.Tick(disconnectCheckInterval); ; {
 		select {
 		case <-ticks:
 			server.engine.CloseAbandonedSessions(disconnectCheckInterval)
+			if server.checkClients() != nil {
+				server.engine.CloseIdleSessions()
+			}
 		case <-ctx.Done():
 			_ = server.config.Listener.Close() // It may be closed already.
 			server.engine.CloseSessions()
@@ -143,8 +152,8 @@ func (server *Server) serveConnection(ctx context.Context, dispatcher *dispatch.
 	var err error
 	if server.connectionCount.Add(1) > int64(config.MaxConnections) {
 		err = wire.Refuse(socket, sqlerror.NewError(sqlerror.CodeTooManyConnections, "Too many connections: the limit is %d", config.MaxConnections))
-	} else if config.IsOverloaded != nil && config.IsOverloaded() {
-		err = wire.Refuse(socket, sqlerror.NewError(sqlerror.CodeWriteRefused, "This node lacks the CPU time to keep up with the ledger; connect to another node of the party"))
+	} else if refusal := server.checkClients(); refusal != nil {
+		err = wire.Refuse(socket, clienterror.Build(refusal))
 	} else {
 		handshake := &handshakeSocket{Conn: socket, ctx: ctx}
 		defer handshake.endHandshake()

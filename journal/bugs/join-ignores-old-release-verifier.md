@@ -7,4 +7,4 @@
 - **Cause:** The node took a join point from any party's verifier, without asking whether its own serves pruned history.
 - **Fix:** If the party's verifier is running and refuses that service, the node copies the whole ledger and state.
 - **Cost:** Such a node needs the disk space and time of a full copy. A verifier that is down cannot be asked, so the node then joins from the live rows, and reads older history once that verifier is upgraded.
-- **Test:** `TestEmptyNodeCopiesAllHistoryIfItsVerifierServesNone` in `internal/party/partynode/prune_test.go`. The original reproduction passes.
+- **Test:** None remains. Nodes no longer interoperate with that release, so the check and its test were removed.

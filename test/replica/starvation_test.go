@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 )
@@ -17,6 +18,14 @@ import (
 func checkLogMatches(member cluster.Node, pattern string) error {
 	if !regexp.MustCompile("(?s)" + pattern).MatchString(member.ReadLogTail(100)) {
 		return fmt.Errorf("the log of %s does not match %s", member.Name, pattern)
+	}
+	return nil
+}
+
+func checkRefusesClients(t *testing.T, network *clustertest.Cluster, member cluster.Node) error {
+	_, readinessErr := member.Get(t.Context(), "/readyz")
+	if err := network.OpenDB(member.Name).Ping(); sqlclient.GetErrorNumber(err) != 1290 || readinessErr == nil {
+		return fmt.Errorf("expected error 1290 and a failure of /readyz, actual %w and %w", err, readinessErr)
 	}
 	return nil
 }
@@ -41,10 +50,10 @@ func TestStarvedRelayLeavesTheCommitPathUntilItRecovers(t *testing.T) {
 			require.NoError(t, network.SignalNodes(syscall.SIGCONT, relay.Name))
 			time.Sleep(10 * time.Millisecond)
 		}
-		return cmp.Or(checkLogMatches(relay, `"is_starved":true`), checkLogMatches(sibling, followsRelay+`.*"source":"log1"`))
+		return cmp.Or(checkLogMatches(relay, `"moves_clients":true`), checkLogMatches(sibling, followsRelay+`.*"source":"log1"`), checkRefusesClients(t, network, relay))
 	})
 	// Only a node that was detached writes the mark 0.
 	clustertest.WaitUntil(t, func() error {
-		return cmp.Or(checkLogMatches(relay, `"is_starved":false.*"mark":0`), checkLogMatches(sibling, followsRelay+".*"+followsRelay))
+		return cmp.Or(checkLogMatches(relay, `"is_withdrawn":false.*"mark":0`), checkLogMatches(sibling, followsRelay+".*"+followsRelay), network.OpenDB(relay.Name).Ping())
 	})
 }

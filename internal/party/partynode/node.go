@@ -43,8 +43,8 @@ type Options struct {
 	DiscardAbove func(height proof.Height) error
 	// FindMaxTransferHeight, if set, limits the heights that the node copies instead of replaying.
 	FindMaxTransferHeight func(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (proof.Height, error)
-	// IsStarved, if set, reports that the process gets too little CPU time to relay the ledger.
-	IsStarved func() bool
+	// IsSlow, if set, reports that the machine is too slow to relay the ledger.
+	IsSlow func() bool
 }
 
 // Node keeps a party node's ledger and state current. Its exported fields never change.
@@ -126,8 +126,8 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 
 func (partyNode *Node) isOverloaded() bool {
 	const maxReplayDelay = time.Second
-	isStarved := partyNode.options.IsStarved
-	return isStarved != nil && isStarved() || partyNode.runtime.Disk.GetLevel() >= diskspace.Full ||
+	isSlow := partyNode.options.IsSlow
+	return isSlow != nil && isSlow() || partyNode.runtime.Disk.GetLevel() >= diskspace.Full ||
 		partyNode.Subscriber.IsReplayDelayed(partyNode.State.Height(), maxReplayDelay)
 }
 

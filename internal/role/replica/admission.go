@@ -4,26 +4,36 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vinterhall/vinterdb/internal/base/priority"
+	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
-	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 )
 
-// errOverloaded is built once, because an overloaded node sends it more often than any other reply.
-var errOverloaded = sqlerror.NewError(sqlerror.CodeOverloaded,
-	"This node is overloaded: new transactions wait for over %v. The statement did not run; back off and retry", priority.MaxQueueDelay)
+var (
+	// errOverloaded is built once, because an overloaded node sends it more often than any other reply.
+	errOverloaded = sqlerror.NewError(sqlerror.CodeOverloaded,
+		"This node is overloaded: new transactions wait for over %v. The statement did not run; back off and retry", priority.MaxQueueDelay)
+	errSlowNode = sqlerror.NewError(sqlerror.CodeWriteRefused, "This node is slower than the party's other nodes, and closes the connection. Nothing ran; connect to another node")
+)
 
 // admission implements engine.Admission, and counts its refusals.
 type admission struct {
-	disk                        *diskspace.Monitor
-	overdueCount, fullDiskCount prometheus.Counter
+	replica                                     *replica
+	overdueCount, throttledCount, fullDiskCount prometheus.Counter
 }
 
-func newAdmission(metrics prometheus.Registerer, disk *diskspace.Monitor) *admission {
+func newAdmission(r *replica) *admission {
 	counts := prometheus.NewCounterVec(prometheus.CounterOpts{
-		Name: "vinterdb_shed_transactions_total", Help: "Transactions that were refused before their first statement or write, by the resource that was exhausted.",
+		Name: "vinterdb_shed_transactions_total", Help: "Transactions that were refused before their first statement or write, by the reason.",
 	}, []string{"reason"})
-	metrics.MustRegister(counts)
-	return &admission{disk: disk, overdueCount: counts.WithLabelValues("cpu"), fullDiskCount: counts.WithLabelValues("disk")}
+	r.runtime.Metrics.MustRegister(counts)
+	return &admission{r, counts.WithLabelValues("cpu"), counts.WithLabelValues("log"), counts.WithLabelValues("disk")}
+}
+
+func (admission *admission) CheckClients() error {
+	if admission.replica.siblings.GetWithdrawal() == sibling.MovingClients {
+		return errSlowNode
+	}
+	return nil
 }
 
 func (admission *admission) AdmitTransaction(isOverdue bool) error {
@@ -35,9 +45,13 @@ func (admission *admission) AdmitTransaction(isOverdue bool) error {
 }
 
 func (admission *admission) AdmitWrite() error {
-	if err := admission.disk.Check(); err != nil {
+	if err := admission.replica.runtime.Disk.Check(); err != nil {
 		admission.fullDiskCount.Inc()
 		return sqlerror.NewError(sqlerror.CodeWriteRefused, "This node refuses writes because %v. Use another node of the party, or retry later", err)
 	}
-	return nil
+	err := admission.replica.submitter.checkThrottle()
+	if err != nil {
+		admission.throttledCount.Inc()
+	}
+	return err
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/role/replica/autoincrement"
 	"github.com/vinterhall/vinterdb/internal/role/replica/changefeed"
 	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
+	"github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -57,8 +58,9 @@ type replica struct {
 	appliedChanged notify.Signal
 	waitingReads   chan waitingRead
 	readsStopped   chan struct{}
-	isListening    atomic.Bool
-	isDraining     atomic.Bool
+	// server is nil until the node listens for SQL clients.
+	server     atomic.Pointer[sql.Server]
+	isDraining atomic.Bool
 	// activeCommitCount is the number of running Commit calls.
 	activeCommitCount atomic.Int64
 
@@ -75,7 +77,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	r := &replica{runtime: runtime, waitingReads: make(chan waitingRead, maxWaitingReads), readsStopped: make(chan struct{})}
 	r.advancer = newSnapshotAdvancer(r.runtime.Logger)
 	r.pacer = newReplayPacer(func() bool { return r.Store().IsSyncLate() })
-	r.partyNode, err = partynode.Open(ctx, runtime, partynode.Options{IsStarved: func() bool { return r.siblings.IsStarved() }})
+	r.partyNode, err = partynode.Open(ctx, runtime, partynode.Options{IsSlow: func() bool { return r.siblings.GetWithdrawal() >= sibling.LeftCommitPath }})
 	if err != nil {
 		return err
 	}
@@ -88,7 +90,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	r.leases = lease.NewClient(runtime.Endpoint, r.submitter.log.GetLeader)
 	r.scheduler = contention.NewScheduler(contention.Config{Self: runtime.Self.ID, Leader: r.leases, WaitForHeight: r.WaitForHeight})
 	r.siblings = sibling.NewGroup(sibling.Config{
-		Self: runtime.Self, Endpoint: runtime.Endpoint, WriteMark: r.writeMark, IsCaughtUp: r.isCaughtUp, Logger: runtime.Logger,
+		Self: runtime.Self, Endpoint: runtime.Endpoint, WriteMark: r.writeMark, IsCaughtUp: r.isCaughtUp, GetLoad: r.getLoad, Logger: runtime.Logger,
 	})
 	if err := r.loadAppliedState(); err != nil {
 		return err
@@ -159,10 +161,12 @@ func (r *replica) getStatus() httpapi.Status {
 		switch {
 		case !current.isRegistered:
 			status.Stale, status.Ready, status.Detail = true, false, "registering with the log"
-		case !r.isListening.Load():
+		case r.server.Load() == nil:
 			status.Ready, status.Detail = false, "starting the SQL server"
 		case r.isDraining.Load():
 			status.Ready, status.Detail = false, "stopping"
+		case r.siblings.GetWithdrawal() == sibling.MovingClients:
+			status.Ready, status.Detail = false, "slower than the party's other nodes"
 		case !r.submitter.log.HasLeader():
 			status.Ready, status.Detail = false, "no connection to the log leader"
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"net"
 	"time"
 
@@ -68,7 +69,6 @@ func (r *replica) serveSQL(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
-	r.isListening.Store(true)
 	host, _, _ := net.SplitHostPort(listener.Addr().String())
 	plannedStatements := prometheus.NewCounter(prometheus.CounterOpts{
 		Name: "vinterdb_planned_statements_total", Help: "Statements that found no cached plan.",
@@ -78,10 +78,9 @@ func (r *replica) serveSQL(ctx context.Context) error {
 	server, err := sql.NewServer(sql.Config{
 		Listener: listener, TLS: r.runtime.ClientTLS, RequireTLS: !nodeconfig.IsLoopbackHost(host),
 		MaxConnections: config.MaxConnections, Logger: r.runtime.Logger,
-		IsOverloaded: func() bool { return r.siblings.IsStarved() && r.siblings.HasAttachedSibling() && !r.isCaughtUp() },
 		Engine: engine.Config{
 			PlannedStatements: plannedStatements, ActiveCommitCount: &r.activeCommitCount,
-			Admission: newAdmission(r.runtime.Metrics, r.runtime.Disk), Scheduler: scheduler,
+			Admission: newAdmission(r), Scheduler: scheduler,
 			Node: r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
 			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20, MemoryPoolBytes: memorybudget.Detect().ChooseSQLPoolBytes(r.runtime.Config.Storage.CacheMiB),
 		},
@@ -91,5 +90,22 @@ func (r *replica) serveSQL(ctx context.Context) error {
 	}
 	r.runtime.RegisterGauge("sql_queue_delay_seconds", "Time for which the oldest new transaction has waited for a core.", func() float64 { return server.GetQueueDelay().Seconds() })
 	r.runtime.RegisterGauge("waiting_low_priority_tasks", "Handshakes and long statements that wait for an idle core.", func() float64 { return float64(scheduler.CountWaitingTasks()) })
+	r.runtime.RegisterGauge("withdrawal", "1 while this slow node has left the commit path, and 2 while it also moves its clients to its siblings.", func() float64 {
+		return float64(r.siblings.GetWithdrawal())
+	})
+	r.server.Store(server)
 	return server.Serve(ctx)
+}
+
+func (r *replica) getLoad() (load sibling.Load) {
+	if server := r.server.Load(); server != nil {
+		load.QueueDelay = server.GetQueueDelay()
+	}
+	nextHeight := r.applied.Load().height + 1
+	if arrivalTime, found := r.partyNode.Subscriber.FindArrivalTime(nextHeight); found {
+		load.ReplayDelay = time.Since(arrivalTime)
+	} else if nextHeight < r.Ledger().Height() { // The subscriber remembers only recent arrivals.
+		load.ReplayDelay = math.MaxInt64
+	}
+	return load
 }

@@ -12,6 +12,8 @@ import (
 
 // Admission decides which transactions a node refuses before they have used it. It is safe for concurrent use.
 type Admission interface {
+	// CheckClients returns an error while the node's clients must move to its siblings.
+	CheckClients() error
 	// AdmitTransaction precedes the first statement of a transaction. isOverdue is wire.Conn.IsOverdue.
 	AdmitTransaction(isOverdue bool) error
 	// AdmitWrite precedes the first statement of a transaction that writes rows.
@@ -25,11 +27,14 @@ func (session *Session) admitStatement(statement *parse.Statement) error {
 	if admission == nil {
 		return nil
 	}
+	if err := session.evictSession(statement); err != nil {
+		return err
+	}
 	if !session.isAdmitted && session.startsTransaction(statement) {
 		if err := admission.AdmitTransaction(session.conn.IsOverdue()); err != nil {
 			return err
 		}
-		session.isAdmitted = true
+		session.isAdmitted, session.hasRunTransaction = true, true
 		session.conn.SetPriority(true)
 	}
 	if !session.hasWriteStatement && isRowWrite(statement.Tree) {
@@ -72,4 +77,5 @@ func assignsIdempotencyKey(assignment *ast.SetVarExpr) bool {
 func (session *Session) updateAdmission() {
 	session.isAdmitted = session.transaction != nil || session.isAdmitted && (session.isExplicit || session.idempotency.key != "")
 	session.conn.SetPriority(session.isAdmitted)
+	session.process.isPinned.Store(!session.isMovable() || session.isExplicit || session.idempotency.key != "")
 }

@@ -3,6 +3,7 @@ package engine_test
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,7 +15,7 @@ import (
 const refused = "error 1637"
 
 // switchedAdmission refuses what the test selects.
-type switchedAdmission struct{ isShedding, refusesWrites atomic.Bool }
+type switchedAdmission struct{ isShedding, refusesWrites, movesClients atomic.Bool }
 
 func refuseIf(flag *atomic.Bool) error {
 	if flag.Load() {
@@ -26,6 +27,8 @@ func refuseIf(flag *atomic.Bool) error {
 func (admission *switchedAdmission) AdmitTransaction(bool) error {
 	return refuseIf(&admission.isShedding)
 }
+
+func (admission *switchedAdmission) CheckClients() error { return refuseIf(&admission.movesClients) }
 
 func (admission *switchedAdmission) AdmitWrite() error { return refuseIf(&admission.refusesWrites) }
 
@@ -94,4 +97,25 @@ func TestOnlyTheFirstWriteOfATransactionIsRefused(t *testing.T) {
 	client.requireResult(refused, "DELETE FROM items")
 	client.requireResult(refused, "BEGIN; DELETE FROM items")
 	client.requireResult("2", "SELECT COUNT(*) FROM items")
+}
+
+func TestMovingClientsLoseNoTransactionAndNoLock(t *testing.T) {
+	writer, admission := connectToSheddingServer(t)
+	locker, probe := writer.connectClient("", "DO GET_LOCK('job', 0)"), writer.connectClient("")
+	writer.connectClient("", "SELECT * FROM items") // It stays idle.
+	writer.requireResult("affected 1", "BEGIN; INSERT INTO items VALUES (1, 1)")
+	// The sweep may close the probe's connection first.
+	admission.movesClients.Store(true)
+	_, err := probe.conn.ExecContext(t.Context(), "SELECT 1")
+	require.Error(t, err)
+	require.ErrorContains(t, writer.OpenDB("").Ping(), "1637")
+	require.Eventually(t, func() bool {
+		return locker.runStatement("SELECT COUNT(*) FROM information_schema.processlist") == "2"
+	}, time.Minute, 10*time.Millisecond)
+
+	writer.requireResult("affected 0", "COMMIT")
+	writer.requireResult("1", "SELECT LAST_RECEIPT() IS NOT NULL")
+	writer.requireResult(refused, "INSERT INTO items VALUES (2, 1)")
+	require.Error(t, writer.conn.PingContext(t.Context()))
+	locker.requireResult("1", "SELECT COUNT(*) FROM items")
 }

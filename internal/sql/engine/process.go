@@ -28,12 +28,14 @@ type process struct {
 	cancel context.CancelFunc
 	// isCanceled is set after cancel has run. Reading it instead of ctx saves each statement a cache miss.
 	isCanceled atomic.Bool
-	isRunning  bool
-	isClosed   bool
-	text       string
-	options    parse.Options
-	database   string
-	startTime  time.Time
+	// isPinned keeps CloseIdleSessions from closing the connection.
+	isPinned  atomic.Bool
+	isRunning bool
+	isClosed  bool
+	text      string
+	options   parse.Options
+	database  string
+	startTime time.Time
 }
 
 func (process *process) renewContext() {
@@ -67,9 +69,13 @@ func (process *process) setDatabase(name string) {
 
 // interrupt cancels the running statement and, if closesConnection, ends the session.
 func (session *Session) interrupt(closesConnection bool) {
+	session.process.mutex.Lock()
+	defer session.process.mutex.Unlock()
+	session.interruptLocked(closesConnection)
+}
+
+func (session *Session) interruptLocked(closesConnection bool) {
 	process := &session.process
-	process.mutex.Lock()
-	defer process.mutex.Unlock()
 	if closesConnection {
 		process.isClosed = true
 		_ = session.conn.Close() // It may be closed already.

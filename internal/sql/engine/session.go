@@ -37,7 +37,8 @@ type Session struct {
 	// initialSettings are those of the handshake, which Reset restores.
 	initialSettings map[string]string
 	// repliedHeight is the node's height at the last reply that the client had to wait for.
-	repliedHeight proof.Height
+	repliedHeight     proof.Height
+	hasRunTransaction bool
 	// batchHeight is the height at which the running BATCH LIMIT statement selects its keys, and otherwise 0.
 	// All of that statement's transactions use it for LEDGER_HEIGHT() and as the newest height of AS OF.
 	batchHeight proof.Height

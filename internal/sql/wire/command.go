@@ -102,7 +102,7 @@ func (handler *inputHandler) HandleInput() (isOpen bool) {
 	cpucache.PrefetchValue(conn)
 	conn.SessionMemory.Prefetch()
 	conn.acquireRequestBuffers()
-	for conn.flush() == nil && conn.session != nil {
+	for conn.flush() == nil && conn.session != nil && !conn.isClosing {
 		conn.discardLargeOutput()
 		conn.stalls.beginWait(WaitForCommand)
 		if conn.isIdle() {

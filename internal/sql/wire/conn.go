@@ -48,6 +48,7 @@ type Conn struct {
 	*requestBuffers
 	output       []byte
 	pooledOutput *[]byte
+	isClosing    bool
 	// streamErr is the first error after which the stream is unusable.
 	streamErr error
 
@@ -72,6 +73,9 @@ type Conn struct {
 
 // Close closes the socket, which ends Serve and fails any blocked read or write.
 func (conn *Conn) Close() error { return conn.socket.Close() }
+
+// CloseAfterReply ends the connection once the reply to the running command has been sent.
+func (conn *Conn) CloseAfterReply() { conn.isClosing = true }
 
 // IsDisconnected reports whether the client has closed its socket. It may be called
 // while a command runs, and consumes no input.

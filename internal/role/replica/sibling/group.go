@@ -31,6 +31,7 @@ type Config struct {
 	WriteMark func(ctx context.Context, node proof.NodeID, mark Mark) error
 	// IsCaughtUp reports whether this node could serve reads without waiting if it were attached.
 	IsCaughtUp func() bool
+	GetLoad    func() Load
 	Logger     *slog.Logger
 }
 
@@ -40,7 +41,7 @@ type Group struct {
 	// changed wakes the goroutines of Run when they may have work.
 	changed      notify.Signal
 	batchApplied notify.Signal
-	isStarved    atomic.Bool
+	withdrawal   atomic.Int32
 	// reports is written under mutex.
 	reports     atomic.Pointer[reportList]
 	reportAdded notify.Signal
@@ -48,8 +49,11 @@ type Group struct {
 	reportRequestOffset atomic.Int64
 	startTime           time.Time
 
-	mutex sync.Mutex
-	gate  gate
+	mutex    sync.Mutex
+	gate     gate
+	slowness slownessDetector
+	// health is the result of the last period.
+	health health
 	// skipTimer fires at the skipTime of the first held batch.
 	skipTimer     *time.Timer
 	appliedHeight proof.Height
@@ -109,11 +113,13 @@ func (group *Group) SetMembers(replicas []proof.Node, marks map[proof.NodeID]Mar
 }
 
 // ObserveApplied acknowledges batch, which reads now see, to the siblings that have transactions in it.
-func (group *Group) ObserveApplied(batch *proof.Batch) {
+// replayDuration is the time of a stage that does not wait for other goroutines.
+func (group *Group) ObserveApplied(batch *proof.Batch, replayDuration time.Duration) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	group.batchApplied.Broadcast()
 	group.appliedHeight = batch.Header.Height
+	group.slowness.addReplay(int(batch.Header.TransactionCount), replayDuration)
 	for index := range batch.Submissions {
 		submission := &batch.Submissions[index]
 		if origin := group.links[submission.Node]; origin != nil && len(submission.Transactions) > 0 {
@@ -184,7 +190,7 @@ func (group *Group) WaitForRelease(ctx context.Context, height proof.Height) err
 func (group *Group) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	workers.Go(func() { group.detectStarvation(ctx) })
+	workers.Go(func() { group.watchSlowness(ctx) })
 	lastWriteTimes := map[proof.NodeID]time.Time{}
 	writeMark := func(node proof.NodeID, mark Mark, minimumInterval time.Duration) {
 		if time.Since(lastWriteTimes[node]) >= minimumInterval {
@@ -205,7 +211,7 @@ func (group *Group) Run(ctx context.Context) error {
 			return group.links[id] == nil && sibling.isExempt(time.Now())
 		})
 		group.releaseDue()
-		needsDetachment := group.IsStarved() && len(group.links) > 0
+		needsDetachment := group.GetWithdrawal() >= LeftCommitPath
 		if group.gate.self.mark == Attached && needsDetachment {
 			writeMark(group.config.Self.ID, Detached, attachInterval)
 		} else if group.gate.self.mark != Attached && isCaughtUp && !needsDetachment {
@@ -224,18 +230,6 @@ func (group *Group) Run(ctx context.Context) error {
 		case <-group.skipTimer.C:
 		}
 	}
-}
-
-// HasAttachedSibling reports whether clients have another node to go to.
-func (group *Group) HasAttachedSibling() bool {
-	group.mutex.Lock()
-	defer group.mutex.Unlock()
-	for id, sibling := range group.links {
-		if sibling.isConnected && group.gate.siblings[id].mark == Attached {
-			return true
-		}
-	}
-	return false
 }
 
 func (group *Group) getAttachInterval() time.Duration {

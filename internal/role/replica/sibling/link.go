@@ -15,13 +15,15 @@ import (
 
 const serviceName = "sibling/1"
 
-// Every frame holds the sender's applied height. The last three need transport.RevisionEarlyBatches.
+// Every frame holds the sender's applied height.
 const (
 	frameAcknowledgement byte = iota
 	// frameRequest is also an acknowledgement. The listener answers it with frameReport or frameRefusal.
 	frameRequest
 	frameReport
 	frameRefusal
+	// frameHealth continues with the sender's health. It needs transport.RevisionFormat4.
+	frameHealth
 )
 
 // maxOpenRequests bounds what waits in the socket of a paused sibling.
@@ -29,14 +31,18 @@ const maxOpenRequests = 4
 
 // link is the dialed connection to one sibling. Its channels have a capacity of 1.
 type link struct {
-	peer                           proof.Node
-	acknowledgementDue, requestDue chan struct{}
-	isConnected                    bool
-	stop                           context.CancelFunc // nil until Run starts the link
+	peer                                      proof.Node
+	acknowledgementDue, requestDue, healthDue chan struct{}
+	isConnected                               bool
+	stop                                      context.CancelFunc // nil until Run starts the link
+	// health arrived at healthTime.
+	health        health
+	healthTime    time.Time
+	reportsHealth bool
 }
 
 func newLink(peer proof.Node) *link {
-	return &link{peer: peer, acknowledgementDue: make(chan struct{}, 1), requestDue: make(chan struct{}, 1)}
+	return &link{peer: peer, acknowledgementDue: make(chan struct{}, 1), requestDue: make(chan struct{}, 1), healthDue: make(chan struct{}, 1)}
 }
 
 func sendSignal(channel chan<- struct{}) {
@@ -56,6 +62,10 @@ func (group *Group) setConnected(sibling *link, isConnected bool) {
 }
 
 func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *link) error {
+	reportsHealth := conn.Revision() >= transport.RevisionFormat4
+	group.mutex.Lock()
+	sibling.reportsHealth = reportsHealth
+	group.mutex.Unlock()
 	group.setConnected(sibling, true)
 	defer group.setConnected(sibling, false)
 	// requestTimes has one element for each unanswered request.
@@ -83,7 +93,7 @@ func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *
 		err := group.sendHeight(conn, frameAcknowledgement)
 		for err == nil {
 			var requestDue <-chan struct{}
-			if conn.Revision() >= transport.RevisionEarlyBatches && len(requestTimes) < maxOpenRequests {
+			if len(requestTimes) < maxOpenRequests {
 				requestDue = sibling.requestDue
 			}
 			select {
@@ -92,6 +102,10 @@ func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *
 			case <-answered:
 			case <-sibling.acknowledgementDue:
 				err = group.sendHeight(conn, frameAcknowledgement)
+			case <-sibling.healthDue:
+				if reportsHealth {
+					err = group.sendHeight(conn, frameHealth)
+				}
 			case <-requestDue:
 				requestTimes <- time.Now()
 				err = group.sendHeight(conn, frameRequest)
@@ -124,12 +138,15 @@ func (group *Group) serveSibling(_ context.Context, conn *transport.Conn) error 
 
 func (group *Group) sendHeight(conn *transport.Conn, kind byte) error {
 	group.mutex.Lock()
-	height := group.appliedHeight
+	payload := canon.AppendUvarint(nil, group.appliedHeight)
+	if kind == frameHealth {
+		payload = canon.AppendUvarint(canon.AppendBool(payload, group.health.isHealthy), uint64(group.health.replayCost))
+	}
 	group.mutex.Unlock()
-	return conn.Send(kind, canon.AppendUvarint(nil, height))
+	return conn.Send(kind, payload)
 }
 
-// receiveHeight records the next frame as an acknowledgement.
+// receiveHeight records the next frame as an acknowledgement, and the health in it.
 func (group *Group) receiveHeight(conn *transport.Conn) (kind byte, _ proof.Height, _ error) {
 	kind, payload, err := conn.Receive(0)
 	if err != nil {
@@ -137,11 +154,18 @@ func (group *Group) receiveHeight(conn *transport.Conn) (kind byte, _ proof.Heig
 	}
 	reader := canon.NewReader(payload)
 	height := proof.Height(reader.ReadUvarint())
+	var received health
+	if kind == frameHealth {
+		received = health{reader.ReadBool(), time.Duration(reader.ReadUvarint())}
+	}
 	if err := reader.Finish(); err != nil {
 		return 0, 0, err
 	}
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
+	if sibling := group.links[conn.Peer().ID]; sibling != nil && kind == frameHealth {
+		sibling.health, sibling.healthTime = received, time.Now()
+	}
 	group.gate.acknowledge(conn.Peer().ID, height)
 	group.releaseDue()
 	return kind, height, nil

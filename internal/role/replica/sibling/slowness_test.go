@@ -1,0 +1,83 @@
+package sibling
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const siblingCost = 10 * time.Microsecond
+
+// machineModel feeds a detector with the samples of a machine that pauses at the start of each second.
+type machineModel struct {
+	slownessDetector
+	pause, replayCost time.Duration
+	load              Load
+	health            health
+}
+
+func (machine *machineModel) runSeconds(count int) {
+	for range count {
+		for remaining, timerDelay := time.Second, machine.pause; remaining > 0; remaining, timerDelay = remaining-sampleInterval-timerDelay, 0 {
+			machine.addReplay(1, machine.replayCost)
+			if machine.addSample(sampleInterval+timerDelay, timerDelay, machine.load) {
+				machine.health = machine.endPeriod(siblingCost)
+			}
+		}
+	}
+}
+
+func TestSlownessNeedsDelayAndASlowMachine(t *testing.T) {
+	for name, test := range map[string]struct {
+		machine           machineModel
+		isSlow, isHealthy bool
+	}{
+		"healthy":                 {machineModel{replayCost: siblingCost}, false, true},
+		"short pauses":            {machineModel{pause: maxDelay}, false, true},
+		"long pauses":             {machineModel{pause: 300 * time.Millisecond}, true, false},
+		"half speed, light load":  {machineModel{replayCost: 2 * siblingCost}, false, true},
+		"half speed, heavy load":  {machineModel{replayCost: 2 * siblingCost, load: Load{QueueDelay: 2 * maxDelay}}, true, false},
+		"full speed, overloaded":  {machineModel{replayCost: siblingCost, load: Load{time.Second, 2 * maxDelay}}, false, false},
+		"replay stays far behind": {machineModel{load: Load{ReplayDelay: time.Second}}, true, false},
+	} {
+		machine := test.machine
+		machine.runSeconds(4)
+		require.Equal(t, test.isSlow, machine.isSlow, name)
+		require.Equal(t, test.isHealthy, machine.health.isHealthy, name)
+	}
+}
+
+func TestOnePauseIsNotSlowness(t *testing.T) {
+	machine := machineModel{pause: time.Minute}
+	machine.runSeconds(1)
+	require.True(t, machine.health.isHealthy)
+}
+
+func TestOneGoodSecondDoesNotEndSlowness(t *testing.T) {
+	var machine machineModel
+	for _, step := range []struct {
+		pause       time.Duration
+		secondCount int
+		isSlow      bool
+	}{{300, 2, false}, {0, 1, false}, {300, 2, true}, {0, 4, true}, {300, 1, true}, {0, 4, true}, {0, 2, false}} {
+		machine.pause = step.pause * time.Millisecond
+		machine.runSeconds(step.secondCount)
+		require.Equal(t, step.isSlow, machine.isSlow, "%+v", step)
+	}
+	require.True(t, machine.isSettled())
+}
+
+func TestClientsMoveOnlyToHalfOfTheParty(t *testing.T) {
+	for _, test := range []struct {
+		previous                   Withdrawal
+		healthyCount, siblingCount int
+		expected                   Withdrawal
+	}{
+		{Serving, 0, 0, Serving}, {Serving, 1, 1, MovingClients}, {Serving, 1, 2, LeftCommitPath}, {Serving, 2, 2, MovingClients},
+		{MovingClients, 1, 2, MovingClients}, {MovingClients, 0, 2, Serving},
+	} {
+		require.Equal(t, test.expected, chooseWithdrawal(test.previous, true, test.healthyCount, test.siblingCount), "%+v", test)
+		require.Equal(t, Serving, chooseWithdrawal(test.previous, false, test.healthyCount, test.siblingCount), "%+v", test)
+	}
+}

@@ -1,0 +1,41 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
+)
+
+// minEvictedIdleDuration spares a connection that is in use, which evictSession tells why it is closed.
+const minEvictedIdleDuration = time.Second
+
+// isMovable reports whether closing the connection between statements loses no transaction and no lock.
+func (session *Session) isMovable() bool {
+	return !session.isAdmitted && session.locks.holder == nil && !session.holdsWriteLocks && !session.holdsReadLocks
+}
+
+// evictSession refuses statement and closes the connection, if the node's clients must move to its siblings. A session
+// that has run a transaction may still ask for its results, such as LAST_RECEIPT(). One that has not is a health check.
+func (session *Session) evictSession(statement *parse.Statement) error {
+	if !session.isMovable() || session.hasRunTransaction && !session.startsTransaction(statement) {
+		return nil
+	}
+	err := session.engine.admission.CheckClients()
+	if err != nil {
+		session.conn.CloseAfterReply()
+	}
+	return err
+}
+
+// CloseIdleSessions closes the movable connections that have been idle for a while. A pool replaces those without an error.
+func (engine *Engine) CloseIdleSessions() {
+	now := time.Now()
+	for _, session := range engine.listSessions() {
+		process := &session.process
+		process.mutex.Lock()
+		if !process.isRunning && !process.isClosed && !process.isPinned.Load() && now.Sub(process.startTime) >= minEvictedIdleDuration {
+			session.interruptLocked(true)
+		}
+		process.mutex.Unlock()
+	}
+}
