@@ -26,11 +26,11 @@ const (
 	Order
 	// Submit lasts from signing a submission until the leader appends its batch.
 	Submit
-	// Replicate lasts from then until the leader has the checkpoint.
+	// Distribute is the batch's transfer from the leader to the log node that serves the origin's party.
+	Distribute
+	// Replicate lasts from then until that log node has the checkpoint.
 	Replicate
-	// Announce is the checkpoint's transfer from the leader to a follower.
-	Announce
-	// Send lasts from then until a log node writes the checkpoint to a party's connection.
+	// Send lasts from then until it writes the checkpoint to a party's connection.
 	Send
 	// Deliver is the checkpoint's transfer to a party node, including the wait behind earlier frames.
 	Deliver
@@ -53,7 +53,7 @@ const (
 )
 
 var stageNames = [StageCount]string{
-	"queue", "order", "submit", "replicate", "announce", "send", "deliver", "relay", "receive", "propagate", "replay", "siblings", "upload", "batch",
+	"queue", "order", "submit", "distribute", "replicate", "send", "deliver", "relay", "receive", "propagate", "replay", "siblings", "upload", "batch",
 }
 
 func (stage Stage) String() string { return stageNames[stage] }

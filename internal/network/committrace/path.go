@@ -37,7 +37,7 @@ func (link *Link) MeasureExcessDelay(sendTime, arrivalTime time.Duration) time.D
 	return difference - min(link.minimum, link.previousMinimum)
 }
 
-// path describes how a checkpoint has reached this node. Each node sends it ahead of the checkpoint, with its own
+// path describes how a batch and then its checkpoint have reached this node. Each node sends it ahead of them, with its own
 // part added. It is unauthenticated and affects only metrics.
 type path struct {
 	// term, height and timestamp are those of the checkpoint's last batch, which the leader appended at appendTime on its clock.
@@ -45,7 +45,7 @@ type path struct {
 	height     proof.Height
 	timestamp  proof.Timestamp
 	appendTime time.Duration
-	// durations holds the stages from Replicate to Relay.
+	// durations holds the stages from Distribute to Relay.
 	durations [Relay + 1]time.Duration
 	// arrivalTime is on this node's clock. The encoding has the time of sending instead.
 	arrivalTime time.Duration
@@ -61,21 +61,29 @@ func (trace *Trace) findPath(height proof.Height) *path {
 	return nil
 }
 
-// StartPath records that this leader has just formed the checkpoint for the batch with header.
-func (trace *Trace) StartPath(header *proof.Header, appendTime time.Time) {
+// StartPath records that this leader appends the batch with header.
+func (trace *Trace) StartPath(header *proof.Header) {
+	if trace != nil {
+		now := trace.convertTime(time.Now())
+		trace.paths[header.Height%pathCount].Store(&path{term: header.Term, height: header.Height, timestamp: header.Timestamp, appendTime: now, arrivalTime: now})
+	}
+}
+
+// ExtendPath adds the time since the arrival of the path at height to stage.
+func (trace *Trace) ExtendPath(height proof.Height, stage Stage) {
 	if trace == nil {
 		return
 	}
-	started := &path{
-		term: header.Term, height: header.Height, timestamp: header.Timestamp,
-		appendTime: trace.convertTime(appendTime), arrivalTime: trace.convertTime(time.Now()),
+	if found := trace.findPath(height); found != nil {
+		extended := *found
+		extended.arrivalTime = trace.convertTime(time.Now())
+		extended.durations[stage] += extended.arrivalTime - found.arrivalTime
+		trace.paths[height%pathCount].Store(&extended)
 	}
-	started.durations[Replicate] = started.arrivalTime - started.appendTime
-	trace.paths[header.Height%pathCount].Store(started)
 }
 
 // EncodePath returns the path of the checkpoint at height, or nil if it is unknown. The time since its arrival
-// is added to stage, which is Announce, Send or Relay.
+// is added to stage, which is Distribute, Send or Relay.
 func (trace *Trace) EncodePath(height proof.Height, stage Stage) []byte {
 	if trace == nil {
 		return nil
@@ -88,14 +96,14 @@ func (trace *Trace) EncodePath(height proof.Height, stage Stage) []byte {
 	durations[stage] += now - found.arrivalTime
 	buffer := canon.AppendUvarint(canon.AppendUvarint(make([]byte, 0, 64), found.term), found.height)
 	buffer = canon.AppendVarint(canon.AppendVarint(canon.AppendVarint(buffer, found.timestamp), found.appendTime), now)
-	for _, duration := range durations[Replicate:] {
+	for _, duration := range durations[Distribute:] {
 		buffer = canon.AppendVarint(buffer, duration)
 	}
 	return buffer
 }
 
 // ReceivePath takes a result of EncodePath that has arrived on link, and adds the transfer to stage, which is
-// Announce, Deliver or Relay. The first path to arrive for a height counts.
+// Distribute, Deliver or Relay. The first path to arrive for a height counts.
 func (trace *Trace) ReceivePath(link *Link, encoded []byte, stage Stage) error {
 	if trace == nil {
 		return nil
@@ -106,14 +114,14 @@ func (trace *Trace) ReceivePath(link *Link, encoded []byte, stage Stage) error {
 		appendTime: time.Duration(reader.ReadVarint()), arrivalTime: trace.convertTime(time.Now()),
 	}
 	sendTime := time.Duration(reader.ReadVarint())
-	for passed := Replicate; passed <= Relay; passed++ {
+	for passed := Distribute; passed <= Relay; passed++ {
 		received.durations[passed] = time.Duration(reader.ReadVarint())
 	}
 	if err := reader.Finish(); err != nil {
 		return err
 	}
 	received.durations[stage] += link.MeasureExcessDelay(sendTime, received.arrivalTime)
-	if trace.findPath(received.height) == nil {
+	if known := trace.findPath(received.height); known == nil || known.term < received.term {
 		trace.paths[received.height%pathCount].Store(new(received))
 	}
 	return nil

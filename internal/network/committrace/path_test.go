@@ -44,10 +44,11 @@ func TestPartsOfOrderAreMeasuredWithUnrelatedClocks(t *testing.T) {
 			time.Sleep(linkDelay + unit)
 			first := proof.Header{Term: 1, Height: height, Timestamp: proof.NewTimestamp(time.Now())}
 			time.Sleep(unit)
-			second, appendTime := proof.Header{Term: 1, Height: height + 1, Timestamp: proof.NewTimestamp(time.Now())}, time.Now()
+			second := proof.Header{Term: 1, Height: height + 1, Timestamp: proof.NewTimestamp(time.Now())}
+			leader.StartPath(&second)
+			transferPath(&links[0], leader.EncodePath(second.Height, Distribute), follower, Distribute, 3*unit)
 			time.Sleep(unit)
-			leader.StartPath(&second, appendTime)
-			transferPath(&links[0], leader.EncodePath(second.Height, Announce), follower, Announce, 3*unit)
+			follower.ExtendPath(second.Height, Replicate)
 			time.Sleep(4 * unit)
 			transferPath(&links[1], follower.EncodePath(second.Height, Send), sibling, Deliver, 5*unit)
 			time.Sleep(2 * unit)
@@ -59,7 +60,7 @@ func TestPartsOfOrderAreMeasuredWithUnrelatedClocks(t *testing.T) {
 		origin.histograms = [StageCount]histogram{}
 		commitSubmission(3, time.Millisecond)
 
-		expected := map[Stage]float64{Submit: 1, Replicate: 2, Announce: 3, Send: 4, Deliver: 5, Relay: 6, Receive: 7, Propagate: 28, Order: 56}
+		expected := map[Stage]float64{Submit: 1, Replicate: 2, Distribute: 3, Send: 4, Deliver: 5, Relay: 6, Receive: 7, Propagate: 28, Order: 56}
 		for stage := range StageCount {
 			require.InDelta(t, expected[stage], 1000*origin.histograms[stage].totalSeconds/transactionCount, 1e-6, stage)
 		}
@@ -69,7 +70,7 @@ func TestPartsOfOrderAreMeasuredWithUnrelatedClocks(t *testing.T) {
 func FuzzReceivePath(f *testing.F) {
 	trace := New(prometheus.NewRegistry())
 	header := proof.Header{Term: 1, Height: 1}
-	trace.StartPath(&header, time.Now())
+	trace.StartPath(&header)
 	f.Add(trace.EncodePath(1, Send))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		trace := New(prometheus.NewRegistry())

@@ -248,7 +248,9 @@ func (client *Client) writeFrames(ctx context.Context, current *session) {
 		var progress []byte
 		if client.leader == current {
 			pingInterval = leaderPingInterval
-			if client.replayedHeight > 0 && (client.unreportedBytes >= admission.ProgressReportBytes || time.Since(lastPing) >= pingInterval) {
+			// A report beside a submission costs the leader no packet, so it is sent early.
+			isProgressDue := client.unreportedBytes >= admission.ProgressReportBytes || len(queue) > 0 && client.unreportedBytes >= admission.ProgressReportBytes/2
+			if client.replayedHeight > 0 && (isProgressDue || time.Since(lastPing) >= pingInterval) {
 				progress, client.unreportedBytes = canon.AppendUvarint(nil, client.replayedHeight), 0
 			}
 		}

@@ -20,6 +20,8 @@ import (
 const (
 	// replyQueueLength bounds the replies that a client has not read. Beyond it the connection is closed.
 	replyQueueLength = 1024
+	// minAnswerInterval limits the answers to pings that report progress, which only show that the connection works.
+	minAnswerInterval = 250 * time.Millisecond
 	// Validating a proposal costs up to a quorum of signature checks on the commit path.
 	proposalsPerSecond = 20
 	maxProposalBytes   = 256 << 10
@@ -57,6 +59,8 @@ type clientSession struct {
 	*transport.Conn
 	replies chan logclient.Reply
 	pings   chan struct{}
+	// lastAnswerTime is when a ping last got an answer. Only the reading goroutine uses it.
+	lastAnswerTime time.Time
 }
 
 func (session *clientSession) SendReply(reply logclient.Reply) {
@@ -69,7 +73,7 @@ func (session *clientSession) SendReply(reply logclient.Reply) {
 
 // Serve is a transport.Handler.
 func (server *ClientServer) Serve(ctx context.Context, conn *transport.Conn) error {
-	session := &clientSession{conn, make(chan logclient.Reply, replyQueueLength), make(chan struct{}, 1)}
+	session := &clientSession{Conn: conn, replies: make(chan logclient.Reply, replyQueueLength), pings: make(chan struct{}, 1)}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.writeFrames(ctx, session) })
 	group.Go(func() error {
@@ -112,7 +116,11 @@ func (server *ClientServer) handleFrame(session *clientSession, kind byte, paylo
 	case logclient.KindPing:
 		if reader := canon.NewReader(payload); len(payload) > 0 {
 			server.sequencer.ObserveProgress(session.Peer().Party, proof.Height(reader.ReadUvarint()))
+			if time.Since(session.lastAnswerTime) < minAnswerInterval {
+				return nil
+			}
 		}
+		session.lastAnswerTime = time.Now()
 		select {
 		case session.pings <- struct{}{}:
 		default:

@@ -8,23 +8,16 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// tracedLog measures a leader's commit stages at the state machine's writes. It is guarded by logNode.mutex.
+// tracedLog measures a log node's commit stages at the state machine's writes. It is guarded by logNode.mutex.
 type tracedLog struct {
 	consensus.Log
 	trace *committrace.Trace
 	// isLeader is the node's role after the previous input.
 	isLeader bool
-	// appends is indexed by height, modulo its length.
-	appends [64]appendedBatch
 	// arrivals describes the submissions since the last batch.
 	arrivals []submissionArrival
 	// uploadLinks measures the delay from each origin.
 	uploadLinks map[proof.NodeID]*committrace.Link
-}
-
-type appendedBatch struct {
-	header proof.Header
-	time   time.Time
 }
 
 type submissionArrival struct {
@@ -48,7 +41,7 @@ func (log *tracedLog) observeSubmission(sender proof.NodeID, submission *proof.S
 func (log *tracedLog) Append(batch *proof.Batch) error {
 	if log.isLeader {
 		now := time.Now()
-		log.appends[batch.Header.Height%proof.Height(len(log.appends))] = appendedBatch{batch.Header, now}
+		log.trace.StartPath(&batch.Header)
 		for _, arrival := range log.arrivals {
 			log.trace.Observe(committrace.Batch, now.Sub(arrival.time), arrival.transactionCount)
 		}
@@ -57,11 +50,8 @@ func (log *tracedLog) Append(batch *proof.Batch) error {
 	return log.Log.Append(batch)
 }
 
-// SetCheckpoint starts the path first, because the store wakes the streams that send it.
+// SetCheckpoint extends the path first, because the store wakes the streams that send it.
 func (log *tracedLog) SetCheckpoint(checkpoint *proof.Checkpoint) error {
-	appended := &log.appends[checkpoint.Height%proof.Height(len(log.appends))]
-	if log.isLeader && appended.header.Height == checkpoint.Height && appended.header.Term == checkpoint.Term {
-		log.trace.StartPath(&appended.header, appended.time)
-	}
+	log.trace.ExtendPath(checkpoint.Height, committrace.Replicate)
 	return log.Log.SetCheckpoint(checkpoint)
 }

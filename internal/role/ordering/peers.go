@@ -26,7 +26,7 @@ const (
 	// peerService carries consensus messages from the dialer to the listener, which answers each
 	// KindClock frame with an empty one. Both sides thus notice a dead link. The suffix is the version.
 	peerService = "raft/1"
-	// kindPath holds a path of package committrace, ahead of the message with its checkpoint. It requires transport.RevisionFormat4.
+	// kindPath holds a path of package committrace, ahead of the message with its batch. It requires transport.RevisionFormat4.
 	kindPath    byte = 0xff
 	peerTimeout      = 3 * consensus.ClockInterval
 	// peerQueueLength bounds the messages that wait for one socket. Raft's flow control bounds their bytes.
@@ -95,8 +95,8 @@ func (service *logNode) SetPeers(peers []proof.Node) {
 	})
 }
 
-// peerLink holds the queues of the two connections to one peer. Heartbeats have their own, because one that
-// waited behind a large batch would end the leader's term.
+// peerLink holds the queues of the two connections to one peer. Heartbeats and shared signatures have their own,
+// because a heartbeat that waited behind a large batch would end the leader's term.
 type peerLink struct {
 	messages, heartbeats chan consensus.Message
 	// lastAppend identifies the last large append, which may be in transit until lastAppendDeadline. Only Send uses them.
@@ -117,7 +117,10 @@ func (service *logNode) Send(destination proof.NodeID, message consensus.Message
 func (link *peerLink) enqueueMessage(message consensus.Message, now time.Time) {
 	switch envelope, isRaft := message.(*consensus.RaftMessage); {
 	case !isRaft:
-		if kind, _ := message.Encode(); kind == consensus.KindClock {
+		if kind, _ := message.Encode(); kind == consensus.KindShare {
+			offerMessage(link.heartbeats, message)
+			return
+		} else if kind == consensus.KindClock {
 			offerMessage(link.heartbeats, message)
 			// The other connection needs a copy only to stay alive.
 			if now.Sub(link.lastClockCopyTime) < consensus.ClockInterval/2 {
@@ -179,9 +182,7 @@ func (links *peerLinks) startSender(ctx context.Context, group *errgroup.Group, 
 			case <-ctx.Done():
 				return ctx.Err()
 			case message := <-queue:
-				links.bufferPath(conn, message)
-				kind, parts := message.Encode()
-				if conn.Buffer(kind, parts...) == nil && len(queue) == 0 {
+				if links.bufferMessage(conn, message) == nil && len(queue) == 0 {
 					_ = conn.Flush()
 				}
 			}
@@ -189,13 +190,21 @@ func (links *peerLinks) startSender(ctx context.Context, group *errgroup.Group, 
 	})
 }
 
-// bufferPath precedes a message that carries a checkpoint with that checkpoint's path.
-func (links *peerLinks) bufferPath(conn *transport.Conn, message consensus.Message) {
-	if envelope, isRaft := message.(*consensus.RaftMessage); isRaft && envelope.GetCheckpoint() != nil && conn.Revision() >= transport.RevisionFormat4 {
-		if path := links.trace.EncodePath(envelope.GetCheckpoint().Height, committrace.Announce); path != nil {
-			_ = conn.Buffer(kindPath, path)
+// bufferMessage omits what the peer's release cannot read. It precedes batches with their paths.
+func (links *peerLinks) bufferMessage(conn *transport.Conn, message consensus.Message) error {
+	kind, parts := message.Encode()
+	isCurrentRelease := conn.Revision() >= transport.RevisionFormat4
+	if kind == consensus.KindShare && !isCurrentRelease {
+		return nil
+	}
+	if envelope, isRaft := message.(*consensus.RaftMessage); isRaft && isCurrentRelease {
+		for offset := range uint64(envelope.CountBatches()) {
+			if path := links.trace.EncodePath(proof.Height(envelope.Index+1+offset), committrace.Distribute); path != nil {
+				_ = conn.Buffer(kindPath, path) // The next call returns the error.
+			}
 		}
 	}
+	return conn.Buffer(kind, parts...)
 }
 
 func (service *logNode) servePeer(_ context.Context, conn *transport.Conn) error {
@@ -211,7 +220,7 @@ func (service *logNode) servePeer(_ context.Context, conn *transport.Conn) error
 			return err
 		}
 		if kind == kindPath {
-			if err := service.runtime.CommitTrace.ReceivePath(&delays, payload, committrace.Announce); err != nil {
+			if err := service.runtime.CommitTrace.ReceivePath(&delays, payload, committrace.Distribute); err != nil {
 				return err
 			}
 			continue

@@ -210,7 +210,7 @@ func (node *Node) buildBatch(submissions []proof.Submission, change *proof.Confi
 	if len(leadership.uncheckpointed) == 0 {
 		leadership.progressDeadline = node.now + checkpointTimeout
 	}
-	leadership.uncheckpointed = append(leadership.uncheckpointed, uncheckpointedBatch{height: batch.Header.Height, size: len(batch.Encoded)})
+	leadership.uncheckpointed = append(leadership.uncheckpointed, uncheckpointedBatch{height: batch.Header.Height, size: len(batch.Encoded), appendTime: node.now})
 	leadership.uncheckpointedBytes += len(batch.Encoded)
 	leadership.pacer.recordBatch(node.now, batch, membership.Limits)
 	return batch

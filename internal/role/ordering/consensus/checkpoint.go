@@ -35,7 +35,23 @@ type checkpointState struct {
 type uncheckpointedBatch struct {
 	height     proof.Height
 	size       int
+	appendTime time.Duration
 	signatures []proof.NodeSignature
+}
+
+func (batch *uncheckpointedBatch) isSignedBy(signer proof.NodeID) bool {
+	return slices.ContainsFunc(batch.signatures, func(known proof.NodeSignature) bool { return known.Node == signer })
+}
+
+// addSignature ignores a second signature of signer. assembleCheckpoint takes the signatures in order.
+func (batch *uncheckpointedBatch) addSignature(signer proof.NodeID, signature proof.Signature, isFirst bool) {
+	index := len(batch.signatures)
+	if isFirst {
+		index = 0
+	}
+	if !batch.isSignedBy(signer) {
+		batch.signatures = slices.Insert(batch.signatures, index, proof.NodeSignature{Node: signer, Signature: signature})
+	}
 }
 
 func (node *Node) getLogHead(height proof.Height) proof.LogHead {
@@ -61,7 +77,12 @@ func (node *Node) signAcknowledged(term uint64, height proof.Height) (signatures
 	if state.signedTerm != term {
 		state.signedTerm, state.lastSignature = term, headSignature{}
 	}
-	finalHeight := max(state.announcedHeight, node.log.CheckpointHeight())
+	finalHeight := node.log.CheckpointHeight()
+	if node.leadership == nil {
+		// The leader may still need signatures below a checkpoint that this node has formed.
+		finalHeight = max(finalHeight, maxUncheckpointedBatches) - maxUncheckpointedBatches
+	}
+	finalHeight = max(finalHeight, state.announcedHeight)
 	for next := height; next > max(state.lastSignature.height, finalHeight); next-- {
 		head, membership := node.getLogHead(next), node.log.Membership().At(next)
 		if head.Term != term {
@@ -90,10 +111,7 @@ func (node *Node) collectSignatures(signer proof.NodeID, signatures []headSignat
 		if signed.height < batches[0].height || signed.height > batches[len(batches)-1].height {
 			continue
 		}
-		batch := &batches[signed.height-batches[0].height]
-		if !slices.ContainsFunc(batch.signatures, func(known proof.NodeSignature) bool { return known.Node == signer }) {
-			batch.signatures = append(batch.signatures, proof.NodeSignature{Node: signer, Signature: signed.signature})
-		}
+		batches[signed.height-batches[0].height].addSignature(signer, signed.signature, false)
 	}
 	// While a log node is being replaced, one majority signs a batch but Raft needs both to commit it.
 	commitHeight := proof.Height(node.raft.BasicStatus().GetCommit())
@@ -136,6 +154,9 @@ func (node *Node) completeBatches(batchCount int, checkpoint *proof.Checkpoint) 
 	leadership := node.leadership
 	isFirstInTerm := !node.hasCheckpointInTerm()
 	stopOnError(node.log.SetCheckpoint(checkpoint))
+	if node.now-leadership.uncheckpointed[0].appendTime >= maxSharedDelay {
+		leadership.sharingResumeTime = node.now + slowCheckpointMemory
+	}
 	for _, batch := range leadership.uncheckpointed[:batchCount] {
 		leadership.uncheckpointedBytes -= batch.size
 	}
@@ -144,6 +165,7 @@ func (node *Node) completeBatches(batchCount int, checkpoint *proof.Checkpoint) 
 	if isFirstInTerm {
 		node.requestConfirmation()
 	}
+	node.publishHeartbeats()
 }
 
 // selectCheckpointToSend returns the leader's checkpoint once per follower, and with each heartbeat.

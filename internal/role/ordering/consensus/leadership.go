@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -51,6 +52,12 @@ type leadership struct {
 	// progressDeadline applies while uncheckpointed is not empty.
 	progressDeadline time.Duration
 
+	// sharedHeight is the last batch whose signature the followers have got from this node. It sends none before sharingResumeTime.
+	sharedHeight      proof.Height
+	sharingResumeTime time.Duration
+	// heartbeats are confirmed, and wait for a checkpoint at their height. The oldest is first.
+	heartbeats []Heartbeat
+
 	queue     fairQueue
 	proposals []proposal
 	pacer     batchPacer
@@ -63,6 +70,9 @@ type leadership struct {
 type follower struct {
 	activeUntil          time.Duration
 	sentCheckpointHeight proof.Height
+	// announcement is an append without batches that is due at announcementTime, or nil.
+	announcement     *raftpb.Message
+	announcementTime time.Duration
 	// fenceHeight is the first height that was appended after the leader learned of fencedIncarnation.
 	fencedIncarnation uint64
 	fenceHeight       proof.Height
@@ -97,7 +107,44 @@ func (node *Node) advanceLeadership() time.Duration {
 		return noDeadline
 	}
 	leadership := node.leadership
-	return min(leadership.admission.Advance(node.now, node.getMembership()), node.advanceBatching(), leadership.nextTick)
+	deadline := min(leadership.admission.Advance(node.now, node.getMembership()), node.advanceBatching(), leadership.nextTick)
+	if node.leadership == nil {
+		return noDeadline
+	}
+	return min(deadline, node.sendAnnouncements())
+}
+
+// deferAnnouncement holds back an append that only carries the checkpoint, which would double the leader's messages.
+// It reports false for any other append, which replaces the one held back.
+func (node *Node) deferAnnouncement(message *raftpb.Message) bool {
+	if node.leadership == nil {
+		return false
+	}
+	follower := node.leadership.getFollower(proof.NodeID(message.GetTo()))
+	if len(message.Entries) > 0 || !node.canFollowersFormCheckpoint() {
+		follower.announcement = nil
+		return false
+	}
+	if follower.announcement == nil {
+		follower.announcementTime = node.now + announcementDelay
+	}
+	follower.announcement = message
+	return true
+}
+
+func (node *Node) sendAnnouncements() time.Duration {
+	deadline := noDeadline
+	for _, voter := range node.voters.incoming {
+		switch follower := node.leadership.getFollower(voter.ID); {
+		case follower.announcement == nil:
+		case node.now < follower.announcementTime:
+			deadline = min(deadline, follower.announcementTime)
+		default:
+			node.releaseMessage(follower.announcement)
+			follower.announcement = nil
+		}
+	}
+	return deadline
 }
 
 func (node *Node) tickLeader() {
@@ -133,16 +180,30 @@ func (node *Node) stepDown(reason string, campaignDelay time.Duration) {
 	node.startRaft()
 }
 
-// requestConfirmation starts a round of heartbeats that ends in publishHeartbeat.
+// requestConfirmation starts a round of heartbeats that ends in recordConfirmation.
 func (node *Node) requestConfirmation() {
 	node.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, uint64(node.now)))
 }
 
-func (node *Node) publishHeartbeat(confirmation raft.ReadState) {
-	if node.leadership != nil {
-		node.leadership.unconfirmedTickCount = 0
+func (node *Node) recordConfirmation(confirmation raft.ReadState) {
+	if leadership := node.leadership; leadership != nil {
+		leadership.unconfirmedTickCount = 0
 		requestTime := time.Duration(binary.BigEndian.Uint64(confirmation.RequestCtx))
-		node.environment.PublishHeartbeat(Heartbeat{Term: node.hardState.Term, Height: node.log.CheckpointHeight(), ConfirmedAt: requestTime})
+		// A follower may already have formed a checkpoint that this node lacks.
+		leadership.heartbeats = append(leadership.heartbeats, Heartbeat{node.hardState.Term, leadership.sharedHeight, requestTime})
+		node.publishHeartbeats()
+	}
+}
+
+// publishHeartbeats publishes the newest heartbeat that the checkpoint has reached.
+func (node *Node) publishHeartbeats() {
+	leadership, height := node.leadership, node.log.CheckpointHeight()
+	for index, heartbeat := range slices.Backward(leadership.heartbeats) {
+		if heartbeat.Height <= height {
+			heartbeat.Height, leadership.heartbeats = height, slices.Delete(leadership.heartbeats, 0, index+1)
+			node.environment.PublishHeartbeat(heartbeat)
+			return
+		}
 	}
 }
 

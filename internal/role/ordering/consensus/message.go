@@ -28,6 +28,8 @@ const (
 	KindReport
 	KindFetchRequest
 	KindFetchResponse
+	// KindShare requires transport.RevisionFormat4.
+	KindShare
 )
 
 // DecodeMessage is the inverse of Message.Encode. It recomputes the Merkle roots of each batch, which
@@ -48,6 +50,8 @@ func DecodeMessage(kind byte, payload []byte) (message Message, err error) {
 	case KindFetchResponse:
 		response := &fetchResponse{checkpoint: new(proof.ReadCheckpoint(&reader))}
 		message, err = response, response.read(&reader)
+	case KindShare:
+		message = readShare(&reader)
 	default:
 		reader.Failf("unknown kind")
 	}
@@ -76,6 +80,9 @@ type batchList struct {
 	// batches is set only in a decoded message.
 	batches []*proof.Batch
 }
+
+// CountBatches returns the number of batches.
+func (list *batchList) CountBatches() int { return len(list.encodedBatches) }
 
 // CountBatchBytes returns the total size of the encoded batches.
 func (list *batchList) CountBatchBytes() (byteCount int) {
@@ -131,13 +138,27 @@ type RaftMessage struct {
 	batchList
 }
 
-// GetCheckpoint returns the checkpoint that message announces, or nil.
-func (message *RaftMessage) GetCheckpoint() *proof.Checkpoint { return message.checkpoint }
-
 // headSignature is the sender's signature over the log head at height, in the term of its message.
 type headSignature struct {
 	height    proof.Height
 	signature proof.Signature
+}
+
+func appendSignatures(buffer []byte, signatures []headSignature) []byte {
+	buffer = canon.AppendCount(buffer, len(signatures))
+	for _, signed := range signatures {
+		buffer = append(canon.AppendUvarint(buffer, signed.height), signed.signature[:]...)
+	}
+	return buffer
+}
+
+func readSignatures(reader *canon.Reader) []headSignature {
+	signatures := make([]headSignature, reader.ReadCount(len(proof.Signature{})))
+	for index := range signatures {
+		signatures[index].height = proof.Height(reader.ReadUvarint())
+		reader.ReadInto(signatures[index].signature[:])
+	}
+	return signatures
 }
 
 func (message *RaftMessage) listNumbers() [5]*uint64 {
@@ -154,10 +175,7 @@ func (message *RaftMessage) Encode() (byte, [][]byte) {
 	buffer = canon.AppendBytes(buffer, message.Context)
 	buffer = canon.AppendUvarint(buffer, message.epoch)
 	buffer = canon.AppendVarint(buffer, message.unconfirmedTime)
-	buffer = canon.AppendCount(buffer, len(message.signatures))
-	for _, signed := range message.signatures {
-		buffer = append(canon.AppendUvarint(buffer, signed.height), signed.signature[:]...)
-	}
+	buffer = appendSignatures(buffer, message.signatures)
 	return KindRaft, message.encodeAfter(ledger.AppendOptionalCheckpoint(buffer, message.checkpoint))
 }
 
@@ -169,11 +187,7 @@ func readRaftMessage(reader *canon.Reader) (*RaftMessage, error) {
 	message.Reject, message.Context = reader.ReadBool(), reader.ReadBytes()
 	message.epoch = proof.Epoch(reader.ReadUvarint())
 	message.unconfirmedTime = proof.Timestamp(reader.ReadVarint())
-	message.signatures = make([]headSignature, reader.ReadCount(len(proof.Signature{})))
-	for index := range message.signatures {
-		message.signatures[index].height = proof.Height(reader.ReadUvarint())
-		reader.ReadInto(message.signatures[index].signature[:])
-	}
+	message.signatures = readSignatures(reader)
 	message.checkpoint = ledger.ReadOptionalCheckpoint(reader)
 	if err := message.read(reader); err != nil {
 		return nil, err

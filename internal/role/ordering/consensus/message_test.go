@@ -26,6 +26,7 @@ func FuzzDecodeMessage(f *testing.F) {
 		&RaftMessage{Type: raftpb.MsgAppResp, Term: 1, Index: 1, epoch: 1, signatures: []headSignature{{1, proof.Signature{1}}}},
 		&RaftMessage{Type: raftpb.MsgPreVote, Term: 2, epoch: 1, unconfirmedTime: testStartTime},
 		clockSample{testStartTime, 1, 2, 3},
+		&signatureShare{1, 2, 3, []headSignature{{4, proof.Signature{5}}}},
 		query{1, 2, true},
 		&report{query{1, 2, true}, 3, 1, 4, EntryID{4, 6}, 5, EntryID{4, 7}, genesis.LogNodes},
 		fetchRequest{1, EntryID{2, 3}},

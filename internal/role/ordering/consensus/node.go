@@ -76,6 +76,7 @@ type Node struct {
 	statusQuery peerStatusQuery
 	recovery    recoveryState
 	checkpoints checkpointState
+	shares      shareState
 }
 
 // New starts a node. Unless config.HighWaterMark shows that the disk is current, it starts in recovery.
@@ -89,6 +90,7 @@ func New(config Config) (*Node, error) {
 		clock:       networkClock{offsets: map[proof.NodeID]proof.Timestamp{}, partyOffsets: map[proof.PartyID]proof.Timestamp{}},
 		roundTrips:  roundTripState{peers: map[proof.NodeID]*peerRoundTrip{}},
 		election:    electionState{ignoredUntil: map[proof.NodeID]time.Duration{}},
+		shares:      shareState{nonce: config.Random.Uint64()>>1 + 1, peerNonces: map[proof.NodeID]uint64{}, recoveries: map[proof.NodeID]uint64{}},
 		statusQuery: newPeerStatusQuery(),
 		checkpoints: checkpointState{stopDeadline: noDeadline},
 	}

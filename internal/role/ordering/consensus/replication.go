@@ -41,7 +41,7 @@ func (node *Node) processRaftOutput() {
 			node.routeRaftOutput(message)
 		}
 		for _, confirmation := range ready.ReadStates {
-			node.publishHeartbeat(confirmation)
+			node.recordConfirmation(confirmation)
 		}
 	}
 	node.stagedBatches = nil
@@ -104,7 +104,8 @@ func (node *Node) routeRaftOutput(message *raftpb.Message) {
 	case raftpb.MsgApp:
 		// The batch that ends a joint configuration must not reach the removed node. It could then have
 		// the newest log without being able to campaign, and no candidate would meet a vote floor.
-		if destination := proof.NodeID(message.GetTo()); containsNode(node.voters.incoming, destination) || containsNode(node.voters.outgoing, destination) {
+		destination := proof.NodeID(message.GetTo())
+		if containsNode(node.voters.outgoing, destination) || containsNode(node.voters.incoming, destination) && !node.deferAnnouncement(message) {
 			node.releaseMessage(message)
 		}
 	case raftpb.MsgVote:
@@ -156,6 +157,7 @@ func (node *Node) releaseMessage(message *raftpb.Message) {
 	}
 	destination := proof.NodeID(message.GetTo())
 	if destination == node.config.Self {
+		node.shareSignatures(signatures)
 		node.stepRaft(message, signatures)
 		return
 	}
@@ -176,6 +178,7 @@ func (node *Node) releaseMessage(message *raftpb.Message) {
 		envelope.encodedBatches = append(envelope.encodedBatches, encoded)
 	}
 	node.environment.Send(destination, envelope)
+	node.shareSignatures(signatures)
 }
 
 func (node *Node) stepRaft(message *raftpb.Message, signatures []headSignature) {

@@ -61,6 +61,9 @@ func (request query) deliver(node *Node, sender proof.NodeID) {
 	if node.leadership != nil && request.isRecovering {
 		answer.fence = node.assignFence(sender, request.incarnation)
 	}
+	if request.isRecovering {
+		node.invalidateShares(sender, request.incarnation)
+	}
 	node.sendClockSample(sender)
 	node.environment.Send(sender, answer)
 }

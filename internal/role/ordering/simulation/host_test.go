@@ -36,7 +36,7 @@ type host struct {
 	// syncedRoots holds the root of every log prefix that was ever durable on this host.
 	syncedRoots map[proof.Hash]bool
 
-	clockOffset, pausedUntil, timerDeadline time.Duration
+	clockOffset, pausedUntil, syncDelay, timerDeadline time.Duration
 }
 
 func (w *world) addHost(logNode proof.Node, membership *proof.Membership) *host {
@@ -151,7 +151,7 @@ func (h *host) Send(destination proof.NodeID, message consensus.Message) {
 func (h *host) StartSync(mark consensus.HighWaterMark, storesMark bool) {
 	w, writeCount := h.world, len(h.log.recoverable)-1
 	h.syncingHardState = mark.HardState
-	h.scheduleInput(w.drawDuration(w.maxSyncDuration), func(core *consensus.Node) {
+	h.scheduleInput(h.syncDelay+w.drawDuration(w.maxSyncDuration), func(core *consensus.Node) {
 		h.hardState = mark.HardState
 		if w.defect != skipsSync {
 			h.log.recoverable = h.log.recoverable[writeCount:]
