@@ -197,7 +197,7 @@ func (execution *execution) executeCommand(cached *statement) error {
 	case *parse.ShowGrants:
 		return session.showGrants(cmp.Or(command.User, session.userName))
 	}
-	session.process.startStatement("(account statement)", session.parserOptions) // The text may hold a password.
+	session.process.startStatement("(account statement)", session.ParserOptions) // The text may hold a password.
 	accounts := session.engine.accounts
 	if err := execution.executeStandaloneRequest(cached, func() error {
 		_, err := session.runAutocommit(true, func(transaction *txn.Transaction) error {

@@ -65,13 +65,6 @@ func loadSnapshot(ctx context.Context, store *state.Store, height proof.Height) 
 	return snapshot.WithContext(ctx), nil
 }
 
-// setPrunedReadContext lets ctx end the reads of an open transaction, which pruning can overtake at any time.
-func (session *Session) setPrunedReadContext(ctx context.Context) {
-	if session.transaction != nil {
-		session.transaction.SetContext(ctx)
-	}
-}
-
 // evaluateAsOf returns the statement's own snapshot if asOf is nil.
 func (execution *execution) evaluateAsOf(asOf *scalar.Expr) (*state.Snapshot, error) {
 	if asOf == nil {

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -82,7 +81,7 @@ func (run *batchRun) validate() error {
 	switch limit := session.engine.getMembership().Limits.MaxTransactionWrites; {
 	case session.isReadOnly():
 		return txn.ErrReadOnly
-	case session.isExplicit || !session.isAutocommit:
+	case session.isExplicit || !session.IsAutocommit:
 		return sqlerror.NewError(sqlerror.CodeTransactionInProgress, "BATCH LIMIT commits its own transactions, so it needs autocommit and no open transaction")
 	case session.idempotency.key != "":
 		return sqlerror.NewNotSupportedError("BATCH LIMIT with an idempotency key, which covers only one transaction")
@@ -116,7 +115,7 @@ func (run *batchRun) findKeyColumns(snapshot *state.Snapshot) error {
 	}
 	for _, id := range schema.PrimaryKey {
 		column := schema.GetColumn(id)
-		if column.Type.Kind == table.TypeTimestamp && hasTransitions(run.session.timeZone) {
+		if column.Type.Kind == table.TypeTimestamp && run.session.HasZoneTransitions {
 			return sqlerror.NewNotSupportedError("BATCH LIMIT on a TIMESTAMP key in a time zone whose offset changes; SET time_zone = '+00:00'")
 		}
 		run.keyColumns = append(run.keyColumns, column)
@@ -164,12 +163,6 @@ func checkSamePrimaryKey(source *table.Schema, objects *catalog.Catalog) error {
 		return sqlerror.NewError(sqlerror.CodeConflict, "Table %s or its primary key was replaced", source.QualifiedName())
 	}
 	return nil
-}
-
-// hasTransitions reports whether a local time of zone, which may be nil, can be ambiguous.
-func hasTransitions(zone *time.Location) bool {
-	start, end := time.Now().In(cmp.Or(zone, time.UTC)).ZoneBounds()
-	return !start.IsZero() || !end.IsZero()
 }
 
 func (run *batchRun) formatKeyColumns() string {

@@ -50,7 +50,7 @@ func (session *Session) commitTransaction() error {
 	transaction.SetIdempotencyHeight(session.idempotency.height)
 	transaction.SetRequestRecord(session.encryptRequest())
 	session.setPrunedReadContext(session.Context())
-	if !session.publishesConditions {
+	if !session.PublishesConditions {
 		if err := transaction.WidenRanges(); err != nil {
 			return convertPrunedSnapshotError(err)
 		}
@@ -59,7 +59,7 @@ func (session *Session) commitTransaction() error {
 	if err != nil {
 		return convertPrunedSnapshotError(err)
 	}
-	request.User, request.IdempotencyKey, request.NeedsReceipt = session.userName, session.idempotency.key, session.returnsReceipts
+	request.User, request.IdempotencyKey, request.NeedsReceipt = session.userName, session.idempotency.key, session.ReturnsReceipts
 	request.IsRetry, request.Expiry = session.recording.isRetrying, session.expiry
 	// Another attempt under the key may be pending at any node of the party, and would turn the abort into a repetition.
 	if request.IdempotencyKey == "" {
@@ -93,15 +93,15 @@ func convertPrunedSnapshotError(err error) error {
 	return err
 }
 
-func (session *Session) explainAbort(result txn.CommitResult, body []byte) *clienterror.Abort {
-	transaction := session.transaction
-	abort := clienterror.NewAbort(session.engine.node.Store(), result.Outcome, result.Position, transaction.Catalog().GetSchema(result.Outcome.Table), body)
-	abort.HasWithheldThreshold = session.hasWithheldThreshold
+func (control *transactionControl) explainAbort(result txn.CommitResult, body []byte) *clienterror.Abort {
+	transaction := control.transaction
+	abort := clienterror.NewAbort(control.engine.node.Store(), result.Outcome, result.Position, transaction.Catalog().GetSchema(result.Outcome.Table), body)
+	abort.HasWithheldThreshold = control.hasWithheldThreshold
 	if result.Outcome.Code != proof.OutcomeConflict {
 		return abort
 	}
 	if lost := transaction.FindLostRead(result.Outcome); lost.StatementNumber > 0 && lost.StatementNumber <= maxRecordedStatements {
-		abort.LostRead, abort.LostStatement = lost, session.recording.statements[lost.StatementNumber-1].text
+		abort.LostRead, abort.LostStatement = lost, control.recording.statements[lost.StatementNumber-1].text
 	}
 	return abort
 }

@@ -40,7 +40,7 @@ func (session *Session) executeDDL(statement *parse.Statement) error {
 		execution.beginAttempt(session.Context(), transaction, true)
 		planned, err = execution.planDDL(statement)
 		for _, command := range planned.Commands {
-			if alteration, isAlteration := command.(txbody.AlterTable); err == nil && isAlteration && !session.keepsZeroAutoIncrement {
+			if alteration, isAlteration := command.(txbody.AlterTable); err == nil && isAlteration && !session.KeepsZeroAutoIncrement {
 				err = session.Writer().CheckNewAutoIncrement(session.Context(), alteration.Schema)
 			}
 			if err == nil {
@@ -92,7 +92,7 @@ func (session *Session) warnOfUnappliedAutoIncrement(planned *ddl.Plan) error {
 }
 
 func (session *Session) isLoadingDump() bool {
-	return session.postponesForeignKeys && !session.getFlag(variable.UniqueChecks)
+	return session.PostponesForeignKeys && !session.GetFlag(variable.UniqueChecks)
 }
 
 // planCommands plans statement on the catalog of the session's transaction.
@@ -101,9 +101,9 @@ func (execution *execution) planCommands(statement *parse.Statement, membership 
 	return ddl.PlanStatement(ddl.Environment{
 		Cancel:  execution.scalar.Cancel,
 		Catalog: session.transaction.Catalog(), Membership: membership, Party: session.engine.node.Party(),
-		User: session.user, Database: session.database, SQLMode: session.readVariable(variable.SQLMode).Text(), TimeZone: session.timeZone,
-		DefersForeignKeys: session.postponesForeignKeys, DefaultDatabasePolicy: session.readVariable(variable.DefaultDatabasePolicy).Text(),
-		LoadsDump: session.isLoadingDump(), ConnectionCollation: session.collation, ResolveViewNames: execution.resolveViewNames, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
+		User: session.user, Database: session.database, SQLMode: session.Get(variable.SQLMode).Text(), TimeZone: session.TimeZone,
+		DefersForeignKeys: session.PostponesForeignKeys, DefaultDatabasePolicy: session.Get(variable.DefaultDatabasePolicy).Text(),
+		LoadsDump: session.isLoadingDump(), ConnectionCollation: session.Collation, ResolveViewNames: execution.resolveViewNames, CheckView: execution.checkView, EvaluateDefault: execution.evaluateDefault,
 		CheckReinsertion: func(current, recreated *table.Schema) error {
 			err := session.Writer().CheckReinsertion(session.Context(), session.user, current, recreated)
 			if dml.DescribeViolation(err) != nil || errors.Is(err, expr.ErrOverflow) {

@@ -19,9 +19,9 @@ const dumpRowCount = 5000
 // can have. A dump limits only the length of its statements, and turns unique_checks off or locks the table.
 func (execution *execution) isOversizedDumpInsert() bool {
 	session := execution.session
-	return execution.template.RepeatedRowCount > 0 && session.isAutocommit && !session.isExplicit && session.idempotency.key == "" &&
+	return execution.template.RepeatedRowCount > 0 && session.IsAutocommit && !session.isExplicit && session.idempotency.key == "" &&
 		execution.template.RepeatedRowCount >= session.engine.getMembership().Limits.MaxTransactionWrites &&
-		(session.holdsWriteLocks || !session.getFlag(variable.UniqueChecks))
+		(session.holdsWriteLocks || !session.GetFlag(variable.UniqueChecks))
 }
 
 func (execution *execution) executeDumpInsert(cached *statement) (dml.Result, error) {

@@ -90,8 +90,8 @@ func (execution *execution) executeControl(statement *parse.Statement) (err erro
 	case *ast.Prepare:
 		return session.prepareNamedStatement(tree)
 	case *ast.Deallocate:
-		_, err = session.findNamedStatement(tree.Name)
-		session.dropNamedStatement(tree.Name)
+		_, err = session.objects.findStatement(tree.Name)
+		session.objects.dropStatement(tree.Name)
 	default:
 		return sqlerror.NewNotSupportedError("the statement %.40q", statement.Text)
 	}

@@ -94,9 +94,9 @@ func (execution *execution) release() {
 // beginAttempt makes the statement's expressions and queries run in transaction, until ctx ends.
 func (execution *execution) beginAttempt(ctx context.Context, transaction *txn.Transaction, isWrite bool) {
 	session, statement, environment := execution.session, &execution.scalar, &execution.environment
-	statement.Cancel, statement.Now, statement.Zone, statement.IsStrict = ctx, session.process.startTime, session.timeZone, isWrite
-	statement.Party, statement.GroupConcatMaxLength, statement.Scheduler = session.partyName, session.groupConcatMaxLength, session.engine.scheduler
-	environment.Parameters, environment.Transaction, environment.MaxRecursionDepth = execution.template.Parameters, transaction, session.maxRecursionDepth
+	statement.Cancel, statement.Now, statement.Zone, statement.IsStrict = ctx, session.process.startTime, session.TimeZone, isWrite
+	statement.Party, statement.GroupConcatMaxLength, statement.Scheduler = session.partyName, session.GroupConcatMaxLength, session.engine.scheduler
+	environment.Parameters, environment.Transaction, environment.MaxRecursionDepth = execution.template.Parameters, transaction, session.MaxRecursionDepth
 	execution.usedBytes, execution.assignedID, execution.hasAssignedID = execution.planBytes, 0, false
 	execution.checksum, execution.hasSideEffects, environment.ClaimedKeys = 0, false, nil
 	session.recording.rewindInputs(statement)
@@ -140,13 +140,13 @@ func (execution *execution) evaluateConstant(expression *scalar.Expr) (table.Val
 func (execution *execution) runInTransaction(isWrite bool, run func() error) (Commit, error) {
 	session := execution.session
 	// As in MySQL, autocommit = 0 starts a transaction only at a statement that uses a table.
-	session.isProvisional = !isWrite && !session.isAutocommit && !session.isInTransaction() && session.recording == nil
+	session.isProvisional = !isWrite && !session.IsAutocommit && !session.isInTransaction() && session.recording == nil
 	defer session.endProvisionalTransaction()
 	return session.runStatement(isWrite, func(transaction *txn.Transaction) error {
 		ctx := session.Context()
-		if !isWrite && session.queryTimeout > 0 {
+		if !isWrite && session.QueryTimeout > 0 {
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, session.queryTimeout)
+			ctx, cancel = context.WithTimeout(ctx, session.QueryTimeout)
 			defer cancel()
 		}
 		return execution.runWithRestarts(ctx, transaction, isWrite, run)

@@ -1,13 +1,11 @@
 package engine
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"hash"
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
@@ -60,7 +58,7 @@ func (execution *execution) computeFingerprint(cached *statement, file []byte) r
 	session, text, arguments := execution.session, cached.parsed.Text, &execution.template
 	// The same text can run as a template or as written.
 	if len(arguments.Text) == 0 && len(arguments.Parameters) == 0 {
-		if scanned := new(template.Template); scanned.Scan(text, session.parserOptions) {
+		if scanned := new(template.Template); scanned.Scan(text, session.ParserOptions) {
 			text, arguments = string(scanned.Text), scanned
 		}
 	}
@@ -73,15 +71,15 @@ func (execution *execution) computeFingerprint(cached *statement, file []byte) r
 	}
 	writer.buffer = canon.AppendCount(writer.buffer, arguments.RepeatedRowCount)
 	writer.addValue(table.NewBytes(file))
-	writer.addValue(session.timeZoneIdentity)
-	for _, isSet := range [...]bool{session.parserOptions.AnsiQuotes, session.parserOptions.PipesAsConcat, session.keepsZeroAutoIncrement} {
+	writer.addValue(session.TimeZoneIdentity)
+	for _, isSet := range [...]bool{session.ParserOptions.AnsiQuotes, session.ParserOptions.PipesAsConcat, session.KeepsZeroAutoIncrement} {
 		writer.buffer = canon.AppendBool(writer.buffer, isSet)
 	}
 	isOwnText, start := arguments == &execution.template, len(writer.buffer)
-	if tokens := cached.tokens.Load(); isOwnText && tokens != nil && tokens.options == session.parserOptions {
+	if tokens := cached.tokens.Load(); isOwnText && tokens != nil && tokens.options == session.ParserOptions {
 		writer.buffer = append(writer.buffer, tokens.encoding...)
 	} else if readsSession := session.addTokens(&writer, text, cached.parsed.Tree); isOwnText && !readsSession && writer.digest == nil {
-		cached.tokens.Store(&encodedTokens{session.parserOptions, slices.Clone(writer.buffer[start:])})
+		cached.tokens.Store(&encodedTokens{session.ParserOptions, slices.Clone(writer.buffer[start:])})
 	}
 	execution.scratch = writer.buffer
 	return writer.finish()
@@ -91,7 +89,7 @@ func (execution *execution) computeFingerprint(cached *statement, file []byte) r
 func (session *Session) addTokens(writer *fingerprintWriter, text string, tree ast.Statement) (readsSession bool) {
 	var functionName, previous string
 	hasVariable := false
-	for token := range parse.SplitTokens(text, session.parserOptions) {
+	for token := range parse.SplitTokens(text, session.ParserOptions) {
 		writer.addValue(table.NewString(token))
 		if previous == "(" && token == ")" {
 			result := session.getResultOfFunction(functionName)
@@ -112,7 +110,7 @@ func (session *Session) addTokens(writer *fingerprintWriter, text string, tree a
 func (session *Session) computeRefusalFingerprint(text string) requestrecord.Fingerprint {
 	digest, buffer := sha256.New(), []byte("refused statement")
 	digest.Write(buffer)
-	for token := range parse.SplitTokens(text, session.parserOptions) {
+	for token := range parse.SplitTokens(text, session.ParserOptions) {
 		if token == ";" {
 			break
 		}
@@ -120,16 +118,6 @@ func (session *Session) computeRefusalFingerprint(text string) requestrecord.Fin
 		digest.Write(buffer)
 	}
 	return requestrecord.Fingerprint(digest.Sum(buffer[:0]))
-}
-
-// identifyTimeZone returns the offset of a fixed zone, which has several names, and the name of any other.
-func identifyTimeZone(zone *time.Location) table.Value {
-	zone = cmp.Or(zone, time.UTC)
-	if hasTransitions(zone) {
-		return table.NewString(zone.String())
-	}
-	_, offset := time.Time{}.In(zone).Zone()
-	return table.NewInt(int64(offset))
 }
 
 // getResultOfFunction returns NULL unless the function reports a result of an earlier statement.
@@ -173,5 +161,5 @@ func (session *Session) getInputVariable(name string) table.Value {
 			return session.getVariable(definition, isGlobal)
 		}
 	}
-	return session.userVariables[name].value
+	return session.objects.variables[name].value
 }

@@ -26,7 +26,7 @@ func (session *Session) suspendKey(text string, assignsKey bool) {
 	suspension := &session.idempotency.suspension
 	suspension.isActive, suspension.hasFallback = true, false
 	if session.statement.isPrepare && len(suspension.failedPrepares) < maxFailedPrepareCount {
-		suspension.failedPrepares = append(suspension.failedPrepares, parse.NewTextPattern(text, session.parserOptions))
+		suspension.failedPrepares = append(suspension.failedPrepares, parse.NewTextPattern(text, session.ParserOptions))
 	}
 }
 

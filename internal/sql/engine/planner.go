@@ -16,6 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/settings"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
@@ -39,17 +40,10 @@ type statementPlan struct {
 
 	// The remaining fields are what planning assumed. catalog is weak, so that unused plans do not keep old catalogs in memory.
 	catalog       weak.Pointer[catalog.Catalog]
-	settings      planSettings
+	settings      settings.Planning
 	signature     *scalar.Signature
 	variableTypes []variableType
 	programs      []*execute.Program
-}
-
-// planSettings are the session's variables that a plan depends on.
-type planSettings struct {
-	collation                           table.Collation
-	requiresFullGroupBy, hasSelectLimit bool
-	hasZoneTransitions                  bool
 }
 
 type tablePrivilege struct {
@@ -74,11 +68,11 @@ type variableType struct {
 
 func (planned *statementPlan) isValidFor(execution *execution) bool {
 	session, environment := execution.session, &execution.environment
-	if planned.catalog.Value() != environment.Transaction.Catalog() || planned.settings != session.planSettings || !planned.signature.Accepts(environment.Parameters) {
+	if planned.catalog.Value() != environment.Transaction.Catalog() || planned.settings != session.Planning || !planned.signature.Accepts(environment.Parameters) {
 		return false
 	}
 	for _, assumed := range planned.variableTypes {
-		if actual := session.userVariables[assumed.name].valueType; !assumed.valueType.Equal(&actual.Type) {
+		if actual := session.objects.variables[assumed.name].valueType; !assumed.valueType.Equal(&actual.Type) {
 			return false
 		}
 	}
@@ -130,7 +124,7 @@ type planner struct {
 
 func (execution *execution) newPlanner(database string) *planner {
 	return &planner{execution: execution, session: execution.session, database: database, statementPlan: &statementPlan{
-		catalog: weak.Make(execution.environment.Transaction.Catalog()), settings: execution.session.planSettings,
+		catalog: weak.Make(execution.environment.Transaction.Catalog()), settings: execution.session.Planning,
 		signature: scalar.NewSignature(execution.template.Parameters),
 	}}
 }
@@ -173,7 +167,7 @@ func (planner *planner) bindSelect(tree ast.SelectStatement) (_ *plan.Query, err
 	options := planner.newBindOptions(nil)
 	if tree.GetInto() != nil {
 		return planner.newBinder(nil).BindInsertedQuery(nil, tree)
-	} else if planner.settings.hasSelectLimit {
+	} else if planner.settings.HasSelectLimit {
 		options.DefaultLimit, err = bindSystemVariable(variable.SelectLimit)
 		if err != nil {
 			return nil, err
@@ -184,7 +178,7 @@ func (planner *planner) bindSelect(tree ast.SelectStatement) (_ *plan.Query, err
 
 // newBindOptions offers syntax to resolver, which may be nil, before the session.
 func (planner *planner) newBindOptions(resolver scalar.ResolverFunc) bind.Options {
-	binder := &scalar.Binder{Signature: planner.signature, Collation: new(planner.settings.collation), HasZoneTransitions: planner.settings.hasZoneTransitions}
+	binder := &scalar.Binder{Signature: planner.signature, Collation: new(planner.settings.Collation), HasZoneTransitions: planner.settings.HasZoneTransitions}
 	resolveSession := func(source ast.Expr) (*scalar.Expr, error) {
 		switch source := source.(type) {
 		case *ast.ColName:
@@ -203,7 +197,7 @@ func (planner *planner) newBindOptions(resolver scalar.ResolverFunc) bind.Option
 		return resolveSession(source)
 	})
 	return bind.Options{
-		Catalog: planner, Database: planner.database, Scalar: binder, RequiresFullGroupBy: planner.settings.requiresFullGroupBy,
+		Catalog: planner, Database: planner.database, Scalar: binder, RequiresFullGroupBy: planner.settings.RequiresFullGroupBy,
 		ViewCatalog: viewAccess{planner}, ViewResolver: restrictToViews(resolveSession), ReserveView: planner.reserveView,
 		ConvertColumnType: ddl.ConvertType, ListAddedColumns: planner.execution.listAddedColumns,
 	}

@@ -17,9 +17,9 @@ import (
 // runPlanned calls run with the plan of tree, once for each attempt at the statement.
 func (execution *execution) runPlanned(cached *statement, tree ast.Statement, isWrite bool, run func(*statementPlan) error) (Commit, error) {
 	if session, timeout := execution.session, cached.parsed.Timeout; timeout > 0 {
-		sessionTimeout := session.queryTimeout
-		session.queryTimeout = timeout
-		defer func() { session.queryTimeout = sessionTimeout }()
+		sessionTimeout := session.QueryTimeout
+		session.QueryTimeout = timeout
+		defer func() { session.QueryTimeout = sessionTimeout }()
 	}
 	return execution.runInTransaction(isWrite, func() error {
 		planned, err := execution.getTemplatePlan(cached, tree)

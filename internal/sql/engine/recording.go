@@ -114,25 +114,25 @@ func (recorded *recording) copyParameters(parameters []scalar.Parameter) []scala
 	return recorded.parameters[start:]
 }
 
-func (session *Session) allowsRetry() bool {
-	return session.recording != nil && session.recording.allowsRetry
+func (control *transactionControl) allowsRetry() bool {
+	return control.recording != nil && control.recording.allowsRetry
 }
 
 // forbidRetry is called for a statement whose effects a retry would not repeat.
-func (session *Session) forbidRetry() {
-	if session.recording != nil {
-		session.recording.allowsRetry = false
+func (control *transactionControl) forbidRetry() {
+	if control.recording != nil {
+		control.recording.allowsRetry = false
 	}
 }
 
-func (session *Session) releaseRecording() {
-	if recorded := session.recording; recorded != nil {
+func (control *transactionControl) releaseRecording() {
+	if recorded := control.recording; recorded != nil {
 		*recorded = recording{
 			statements: slices.Delete(recorded.statements, 0, len(recorded.statements)),
 			parameters: slices.Delete(recorded.parameters, 0, len(recorded.parameters)), parameterBytes: recorded.parameterBytes[:0],
 		}
 		recordingPool.Put(recorded)
-		session.recording = nil
+		control.recording = nil
 	}
 }
 

@@ -61,19 +61,10 @@ func (session *Session) matchRefusal(earlier *earlierCommit, refused requestreco
 	return true
 }
 
-// joinTransaction reports whether a failed statement is part of a transaction, and starts that if autocommit is off.
-// The client may continue the transaction, whose writes need the idempotency key.
-func (session *Session) joinTransaction() bool {
-	if !session.isAutocommit && !session.isInTransaction() {
-		session.isExplicit = true
-	}
-	return session.isInTransaction()
-}
-
 // recordFailure updates the idempotency key after any error. The first statement of text failed with cause, and the others do not run.
 // The key is unaffected only if the failed part of text provably neither writes nor assigns a key.
 func (session *Session) recordFailure(text string, cause error) {
-	statement, options := &session.statement, session.parserOptions
+	statement, options := &session.statement, session.ParserOptions
 	first, remainder := parse.CutStatement(text, options)
 	if session.conn.AllowsMultiStatements() && !statement.coversWholeText {
 		text, remainder = first, "" // The statement counts as if it had been sent alone.

@@ -3,7 +3,6 @@ package engine
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -52,7 +51,7 @@ func (session *Session) findReloadedTable(text string) *reloadedTable {
 	if len(session.reloadedTables) == 0 {
 		return nil
 	}
-	database, name := parse.FindLoadedTable(text, session.parserOptions)
+	database, name := parse.FindLoadedTable(text, session.ParserOptions)
 	for _, reloaded := range session.reloadedTables {
 		if reloaded.hasName(ddl.Name{Database: cmp.Or(database, session.database), Table: name}) {
 			return reloaded
@@ -115,27 +114,29 @@ func (session *Session) restoreTable(reloaded *reloadedTable) error {
 	if err != nil {
 		return err
 	}
-	saved, database := session.sessionState, session.database
-	defer func() { session.sessionState, session.database = saved, database }()
-	session.sessionState, session.database = sessionState{settings: saved.settings}, name.Database
-	session.values = maps.Clone(saved.values)
-	session.isAutocommit, session.keepsZeroAutoIncrement, session.timeZone = true, true, time.UTC
+	if len(schema.ForeignKeys) > 0 && !slices.Contains(session.unvalidatedTables, name) {
+		session.unvalidatedTables = append(session.unvalidatedTables, name)
+	}
+	return session.runIsolated(func() error { return session.recreateTable(reloaded, earlier, schema) })
+}
 
+// recreateTable replaces the table of reloaded by the one that schema describes in earlier. It changes the session's settings.
+func (session *Session) recreateTable(reloaded *reloadedTable, earlier *state.Snapshot, schema *table.Schema) error {
+	store, name := session.engine.node.Store(), reloaded.name
+	session.database, session.IsAutocommit, session.KeepsZeroAutoIncrement, session.TimeZone = name.Database, true, true, time.UTC
 	if loaded := store.Snapshot().Catalog().FindSchema(name.Database, name.Table); loaded != nil {
 		if !reloaded.isCreated || store.Snapshot().VersionCount(loaded.ID) > reloaded.writtenRowCount {
 			return sqlerror.NewError(sqlerror.CodeConflict, "another session has created or written the table since")
 		}
-		session.values[variable.UniqueChecks] = table.NewBool(true) // A dump's DROP would refuse a table that cannot be filled.
-		if err := session.executeInternalDDL(fmt.Sprint("DROP TABLE ", name)); err != nil {
+		if err := session.runIsolated(func() error {
+			// A dump's DROP would refuse a table that cannot be filled.
+			return cmp.Or(session.Set(variable.UniqueChecks, table.NewBool(true)), session.executeInternalDDL(fmt.Sprint("DROP TABLE ", name)))
+		}); err != nil {
 			return err
 		}
-		session.values[variable.UniqueChecks] = table.NewBool(false)
 	}
 	if err := session.executeInternalDDL(ddl.FormatCreateTable(schema, earlier.Catalog(), session.engine.getMembership(), reloaded.nextAutoIncrement, time.UTC)); err != nil {
 		return err
-	}
-	if len(schema.ForeignKeys) > 0 && !slices.Contains(saved.unvalidatedTables, name) {
-		saved.unvalidatedTables = append(saved.unvalidatedTables, name)
 	}
 	return session.copyRows(earlier, schema)
 }

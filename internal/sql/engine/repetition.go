@@ -160,7 +160,7 @@ func (earlier *earlierCommit) newOverlapError() error {
 func (session *Session) commitsAlone(cached *statement) bool {
 	switch cached.parsed.Tree.(type) {
 	case *ast.Insert, *ast.Update, *ast.Delete, *ast.Load:
-		return session.isAutocommit && !session.isExplicit
+		return session.IsAutocommit && !session.isExplicit
 	}
 	return true
 }

@@ -15,7 +15,7 @@ import (
 func (session *Session) updateStatus() {
 	conn := session.conn
 	conn.Status &= wire.StatusMoreResults
-	if session.isAutocommit {
+	if session.IsAutocommit {
 		conn.Status |= wire.StatusAutocommit
 	}
 	if session.isInTransaction() {
@@ -52,7 +52,7 @@ func (session *Session) beginResultSet(columns *wire.ColumnSet) {
 	}
 	session.warnIfStale()
 	session.updateStatus()
-	session.conn.BeginResultSet(columns, wire.Label{Field: session.labelField, Suffix: suffix})
+	session.conn.BeginResultSet(columns, wire.Label{Field: session.LabelField, Suffix: suffix})
 }
 
 // warnIfStale raises one warning, also for a statement that fails after its result set has begun.
@@ -89,7 +89,7 @@ func (session *Session) writeResult(result dml.Result) error {
 		session.lastInsertID = result.GeneratedID
 	}
 	session.affectedRowCount = int64(result.AffectedRows)
-	if !session.statement.hasCommit || !session.returnsReceipts {
+	if !session.statement.hasCommit || !session.ReturnsReceipts {
 		session.warnIfStale()
 		session.updateStatus()
 		session.conn.WriteOK(result.OK)

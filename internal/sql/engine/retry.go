@@ -51,9 +51,9 @@ func (session *Session) shouldRetry(err error) bool {
 }
 
 // hasLostLockingRead detects a retry that would queue for a lock only to find that the row has changed.
-func (session *Session) hasLostLockingRead(err error) bool {
+func (control *transactionControl) hasLostLockingRead(err error) bool {
 	abort, isAbort := errors.AsType[*clienterror.Abort](err)
-	return isAbort && abort.LostRead.StatementNumber != 0 && session.recording.statements[abort.LostRead.StatementNumber-1].cached.parsed.LocksRows
+	return isAbort && abort.LostRead.StatementNumber != 0 && control.recording.statements[abort.LostRead.StatementNumber-1].cached.parsed.LocksRows
 }
 
 // rerunStatements replaces the session's transaction. It sends nothing to the client. previous is what LAST_RECEIPT() described in the first attempt.

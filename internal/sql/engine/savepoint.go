@@ -16,8 +16,8 @@ type savepoint struct {
 	statementCount int
 }
 
-func (session *Session) findSavepoint(name string) int {
-	return slices.IndexFunc(session.savepoints, func(savepoint savepoint) bool { return strings.EqualFold(savepoint.name, name) })
+func (control *transactionControl) findSavepoint(name string) int {
+	return slices.IndexFunc(control.savepoints, func(savepoint savepoint) bool { return strings.EqualFold(savepoint.name, name) })
 }
 
 // addSavepoint has no effect outside a transaction, as in MySQL.
@@ -37,19 +37,19 @@ func (session *Session) addSavepoint(name string) error {
 }
 
 // endSavepoint releases a savepoint or rolls back to it. Both remove the later ones.
-func (session *Session) endSavepoint(name string, rollsBack bool) error {
-	index := session.findSavepoint(name)
+func (control *transactionControl) endSavepoint(name string, rollsBack bool) error {
+	index := control.findSavepoint(name)
 	if index < 0 {
 		return sqlerror.NewError(sqlerror.CodeDoesNotExist, "SAVEPOINT %s does not exist", name)
 	}
 	if rollsBack {
-		target := &session.savepoints[index]
-		session.transaction.RollbackTo(target.mark)
-		for ; target.statementCount < len(session.request.statements); target.statementCount++ {
-			session.request.statements[target.statementCount].IsUndone = true
+		target := &control.savepoints[index]
+		control.transaction.RollbackTo(target.mark)
+		for ; target.statementCount < len(control.request.statements); target.statementCount++ {
+			control.request.statements[target.statementCount].IsUndone = true
 		}
 		index++
 	}
-	session.savepoints = session.savepoints[:index]
+	control.savepoints = control.savepoints[:index]
 	return nil
 }

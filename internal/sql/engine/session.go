@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/introspect"
+	"github.com/vinterhall/vinterdb/internal/sql/settings"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/proof"
@@ -25,6 +26,7 @@ const maxStoredWarnings = 1024
 // It implements wire.Session. Every statement runs between startStatement and finishStatement.
 type Session struct {
 	sessionState
+	transactionControl
 	process process
 
 	engine    *Engine
@@ -34,36 +36,29 @@ type Session struct {
 	user      *account.Account
 	partyName string
 	database  string
-	// initialSettings are those of the handshake, which Reset restores.
-	initialSettings map[string]string
+	// login determines the settings that Reset restores.
+	login *wire.Login
 	// repliedHeight is the node's height at the last reply that the client had to wait for.
 	repliedHeight     proof.Height
 	hasRunTransaction bool
 	// batchHeight is the height at which the running BATCH LIMIT statement selects its keys, and otherwise 0.
 	// All of that statement's transactions use it for LEDGER_HEIGHT() and as the newest height of AS OF.
 	batchHeight proof.Height
-	// variableMemory covers userVariableSize and namedStatementSize. It shrinks only between statements.
-	variableMemory *memorybudget.Reservation
+	objects     namedObjects
 }
 
 // sessionState is the part of a session that Reset clears.
 type sessionState struct {
-	settings
-	transactionState
+	settings.Settings
 	statement   statementState
 	idempotency idempotencyState
 	locks       lockState
 
-	userVariables    map[string]userVariable
-	userVariableSize int
-
 	// previousWarnings are those of the previous statement, for SHOW WARNINGS.
 	warnings, previousWarnings []warning
 	statementResults
-	last               lastTransaction
-	namedStatements    map[string]*preparedStatement
-	namedStatementSize int
-	reloadedTables     []*reloadedTable
+	last           lastTransaction
+	reloadedTables []*reloadedTable
 	// unvalidatedTables are those of recordUnvalidatedTables.
 	unvalidatedTables []ddl.Name
 	// hasAppliedHints says that the running statement's transaction hints, if any, have taken effect.
@@ -108,9 +103,10 @@ func (engine *Engine) OpenSession(conn *wire.Conn, id uint32, login *wire.Login)
 		return nil, err
 	}
 	party, _ := engine.getMembership().FindParty(engine.node.Party())
-	session := &Session{engine: engine, conn: conn, id: id, userName: user.Name, user: user, partyName: party.Name, initialSettings: chooseInitialSettings(login)}
+	session := &Session{engine: engine, conn: conn, id: id, userName: user.Name, user: user, partyName: party.Name, login: login}
+	session.transactionControl = transactionControl{engine: engine, settings: &session.Settings}
 	session.repliedHeight = engine.node.Store().Height()
-	session.variableMemory = &memorybudget.Reservation{Pool: &engine.variableMemory}
+	session.objects.memory = &memorybudget.Reservation{Pool: &engine.variableMemory}
 	session.process.renewContext()
 	if err = session.resetSettings(); err == nil && login.Database != "" {
 		err = session.UseDatabase(login.Database)
@@ -129,17 +125,34 @@ func (engine *Engine) OpenSession(conn *wire.Conn, id uint32, login *wire.Login)
 func (session *Session) Reset() error {
 	session.Rollback()
 	session.releaseNamedLocks()
-	session.variableMemory.Release()
+	session.objects.removeAll()
 	session.sessionState = sessionState{}
 	session.updateAdmission()
 	return session.resetSettings()
+}
+
+func (session *Session) resetSettings() (err error) {
+	session.Settings, err = settings.New(session.login)
+	session.ConfigureConnection(session.conn)
+	session.updateStatus()
+	return err
+}
+
+// runIsolated calls run with a copy of the settings, and without the client's transaction, idempotency key, warnings and last receipt.
+func (session *Session) runIsolated(run func() error) error {
+	savedState, savedTransaction, savedDatabase := session.sessionState, session.transactionState, session.database
+	defer func() {
+		session.sessionState, session.transactionState, session.database = savedState, savedTransaction, savedDatabase
+	}()
+	session.sessionState, session.transactionState = sessionState{Settings: savedState.Clone()}, transactionState{}
+	return run()
 }
 
 // Close rolls back and unregisters the session.
 func (session *Session) Close() {
 	session.Rollback()
 	session.releaseNamedLocks()
-	session.variableMemory.Release()
+	session.objects.removeAll()
 	session.engine.mutex.Lock()
 	defer session.engine.mutex.Unlock()
 	delete(session.engine.sessions, session.id)
@@ -150,7 +163,7 @@ func (session *Session) startStatement(text string) {
 	session.statement, session.hasAppliedHints = statementState{}, false
 	session.previousWarnings, session.warnings = session.warnings, nil
 	session.setPrunedReadContext(session.Context()) // KILL replaces the context.
-	session.process.startStatement(text, session.parserOptions)
+	session.process.startStatement(text, session.ParserOptions)
 }
 
 // finishStatement ends a statement whose result is err, and returns the error for the client.
@@ -161,7 +174,7 @@ func (session *Session) finishStatement(err error) error {
 	session.updateIdempotencyKey(session.process.text, err)
 	session.updateAdmission()
 	session.process.finishStatement()
-	session.variableMemory.ShrinkTo(int64(session.userVariableSize + session.namedStatementSize))
+	session.objects.releaseUnusedMemory()
 	if err == nil {
 		return nil
 	}
@@ -253,7 +266,7 @@ func (session *Session) CountsFoundRows() bool { return session.conn.CountsFound
 func (session *Session) Writer() dml.Writer {
 	return dml.Writer{
 		Transaction: session.transaction, PartyID: session.engine.node.Party(), PartyName: session.partyName,
-		PostponesForeignKeys: session.postponesForeignKeys, Imports: session.importsHistory,
+		PostponesForeignKeys: session.PostponesForeignKeys, Imports: session.ImportsHistory,
 	}
 }
 
@@ -261,12 +274,12 @@ func (session *Session) Writer() dml.Writer {
 // rows and, unless sql_mode has NO_AUTO_VALUE_ON_ZERO, for each 0.
 func (session *Session) AssignAutoIncrement(schema *table.Schema, rows [][]table.Value) (firstGenerated uint64, err error) {
 	ordinal := dml.FindAutoIncrement(schema)
-	if ordinal >= 0 && !session.keepsZeroAutoIncrement {
+	if ordinal >= 0 && !session.KeepsZeroAutoIncrement {
 		for _, values := range rows {
 			if values[ordinal].Int() == 0 {
 				values[ordinal] = table.Value{}
 			}
 		}
 	}
-	return dml.AssignAutoIncrement(session.Context(), session.recording, schema, rows, session.reservesAutoIncrement)
+	return dml.AssignAutoIncrement(session.Context(), session.recording, schema, rows, session.ReservesAutoIncrement)
 }

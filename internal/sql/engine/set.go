@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 
@@ -40,17 +39,14 @@ func (execution *execution) executeSet(cached *statement, tree *ast.Set) (err er
 // validateAssignments runs the assignments on a copy of the session without its transaction, so that an invalid one prevents all.
 func (execution *execution) validateAssignments(tree *ast.Set, computed []table.Value) error {
 	session := execution.session
-	trial := &Session{engine: session.engine, conn: new(wire.Conn), userName: session.userName, user: session.user}
-	trial.process.ctx, trial.settings, trial.request.key = session.Context(), session.settings, session.request.key
-	trial.values, trial.userVariables, trial.userVariableSize = maps.Clone(session.values), map[string]userVariable{}, session.userVariableSize
-	trial.variableMemory, trial.namedStatementSize = session.variableMemory, session.namedStatementSize
-	trial.isExplicit = session.isInTransaction()
-	for _, assignment := range tree.Exprs {
-		name := foldVariableName(assignment.Name.Name.String())
-		if previous, exists := session.userVariables[name]; exists {
-			trial.userVariables[name] = previous
-		}
+	names := make([]string, len(tree.Exprs))
+	for index, assignment := range tree.Exprs {
+		names[index] = foldVariableName(assignment.Name.Name.String())
 	}
+	trial := &Session{engine: session.engine, conn: new(wire.Conn), userName: session.userName, user: session.user, objects: session.objects.copyVariables(names)}
+	trial.process.ctx, trial.Settings = session.Context(), session.Clone()
+	trial.transactionControl = transactionControl{engine: session.engine, settings: &trial.Settings}
+	trial.isExplicit, trial.request.key = session.isInTransaction(), session.request.key
 	return execution.assignValues(trial, tree, computed)
 }
 
@@ -129,7 +125,7 @@ func (session *Session) assignSystemVariable(assignment *ast.SetVarExpr, value t
 		if err := cmp.Or(clientErr, resultsErr); err != nil || name == "names" {
 			return err
 		}
-		return session.setVariable(variable.CollationConnection, session.readVariable(variable.CollationDatabase))
+		return session.setVariable(variable.CollationConnection, session.Get(variable.CollationDatabase))
 	case ast.TransactionStr:
 		if text != ast.TxReadOnly && text != ast.TxReadWrite {
 			return nil // Every isolation level runs as SERIALIZABLE.

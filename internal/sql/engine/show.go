@@ -45,7 +45,7 @@ func (execution *execution) executeShow(tree *ast.Show) error {
 			return err
 		}
 		planner := execution.newPlanner(session.database)
-		planner.settings.hasSelectLimit = false
+		planner.settings.HasSelectLimit = false
 		if err := planner.planStatement(query); err != nil {
 			return err
 		}
@@ -64,7 +64,7 @@ func (execution *execution) executeShow(tree *ast.Show) error {
 func (session *Session) showWarnings(tree *ast.Show, showsOnlyErrors bool) error {
 	foundRowCount := session.foundRowCount
 	defer func() { session.warnings, session.foundRowCount = session.previousWarnings, foundRowCount }()
-	if affectedRowCount := session.affectedRowCount; session.getFlag(variable.KeepRowCount) {
+	if affectedRowCount := session.affectedRowCount; session.GetFlag(variable.KeepRowCount) {
 		defer func() { session.affectedRowCount = affectedRowCount }()
 	}
 	var rows [][]string
@@ -125,7 +125,7 @@ func (execution *execution) describeDefinition(tree *ast.Show) (columnNames, row
 		err = cmp.Or(err, readErr)
 	}
 	membership := session.engine.node.Ledger().Membership().At(snapshot.Height() + 1)
-	text := ddl.FormatCreateTable(schema, objects, membership, nextAutoIncrement, session.timeZone)
+	text := ddl.FormatCreateTable(schema, objects, membership, nextAutoIncrement, session.TimeZone)
 	return []string{"Table", "Create Table"}, []string{schema.Name, text}, err
 }
 

@@ -148,6 +148,24 @@ func (cache *statementCache) loadStatement(ctx context.Context, key statementKey
 	return created
 }
 
+// loadFirstStatement is loadStatement for a client's text, which it may retain. remainder has the other statements, if allowsSeveral is set.
+func (cache *statementCache) loadFirstStatement(ctx context.Context, key statementKey, allowsSeveral bool) (loaded *statement, remainder string) {
+	if cached := cache.findStatement(key); cached != nil {
+		return cached, ""
+	}
+	var parsed *parse.Statement
+	var err error
+	if allowsSeveral {
+		parsed, remainder, err = parse.ParseFirst(ctx, key.text, key.options)
+	} else {
+		parsed, err = parse.ParseContext(ctx, key.text, key.options)
+	}
+	if loaded = newStatement(key.database, parsed, err); remainder == "" && loaded.err == nil {
+		cache.storeStatement(key, loaded)
+	}
+	return loaded, remainder
+}
+
 func (cache *statementCache) storeStatement(key statementKey, stored *statement) {
 	if len(key.text) > template.MaxLength || !stored.isWorthCaching() {
 		return

@@ -4,15 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
-	"sync"
 	"time"
-
-	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
-	"github.com/vinterhall/vinterdb/proof"
 )
 
 const (
@@ -23,58 +19,6 @@ const (
 	// oldestWrittenVersion is the lowest format version under which statements can write.
 	oldestWrittenVersion = 3
 )
-
-type transactionState struct {
-	// transaction is created by the first statement after BEGIN, so that its snapshot is fresh.
-	transaction          *txn.Transaction
-	hasPooledTransaction bool
-	// isExplicit is set by BEGIN, and holdsReadLocks by LOCK TABLES ... READ.
-	isExplicit, holdsReadLocks bool
-	// isProvisional is set while transaction serves a statement that has used no table, and would end with it.
-	isProvisional bool
-	// accessMode is ast.TxReadOnly or ast.TxReadWrite, or "" for the session's default.
-	accessMode string
-	// hasStaleSnapshot says that the node was stale when the snapshot was last the newest.
-	hasStaleSnapshot bool
-	savepoints       []savepoint
-	// hasWriteStatement says that a write statement has run, whatever its result.
-	hasWriteStatement bool
-	// ownsSuspendedKey says that the failure that suspended the idempotency key occurred in this transaction.
-	ownsSuspendedKey bool
-	// missingKeyCode, unless 0, is the error of a statement whose hint for an idempotency key was not applied.
-	missingKeyCode sqlerror.Code
-	// hasWithheldThreshold says that a write read a row only to keep a threshold out of the ledger.
-	hasWithheldThreshold bool
-	request              requestState
-	// recording is nil until a statement runs in a read-write transaction.
-	recording *recording
-	// expiry is that of the first ordered attempt, or 0.
-	expiry proof.Timestamp
-}
-
-// isInTransaction reports whether a transaction stays open between statements.
-func (session *Session) isInTransaction() bool {
-	return session.isExplicit || !session.isAutocommit && session.transaction != nil && !session.isProvisional
-}
-
-// keepTransaction makes the running statement the first of a transaction, if autocommit is off.
-func (session *Session) keepTransaction() { session.isProvisional = false }
-
-// endProvisionalTransaction keeps the access mode and the idempotency key for the next transaction.
-func (session *Session) endProvisionalTransaction() {
-	if session.isProvisional {
-		session.isProvisional = false
-		session.closeTransaction()
-		session.releaseRecording()
-	}
-}
-
-func (session *Session) isReadOnly() bool {
-	if session.transaction != nil {
-		return session.transaction.IsReadOnly()
-	}
-	return session.isExport() || session.accessMode == ast.TxReadOnly || session.accessMode == "" && session.isReadOnlyByDefault
-}
 
 // beginRead waits for the party's acknowledged writes, and reloads the user's account.
 func (session *Session) beginRead() (isStale bool, err error) {
@@ -94,7 +38,7 @@ func (session *Session) beginRead() (isStale bool, err error) {
 // In autocommit mode it also commits. If that loses a conflict it calls run again on a
 // new snapshot, so a write statement must send nothing before runStatement returns.
 func (session *Session) runStatement(isWrite bool, run func(*txn.Transaction) error) (Commit, error) {
-	if session.isExplicit || !session.isAutocommit {
+	if session.isExplicit || !session.IsAutocommit {
 		return Commit{}, session.runAttempt(isWrite, false, run)
 	}
 	accessMode := session.accessMode
@@ -158,7 +102,7 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 	}
 	newestHeight := session.engine.node.Store().Height()
 	if session.transaction == nil {
-		session.transaction = session.beginTransaction(isWrite, isAutocommit)
+		session.transaction = session.beginTransaction(isWrite, isAutocommit, session.CountsFoundRows(), session.partyName)
 	} else if err := session.transaction.Refresh(); err != nil {
 		return err
 	}
@@ -189,25 +133,6 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 		session.Rollback() // The client gets error 1213, which promises a rollback.
 	}
 	return err
-}
-
-// readOnlyTransactionPool serves autocommit queries, to whose transaction nothing refers after the statement.
-var readOnlyTransactionPool = sync.Pool{New: func() any { return new(txn.Transaction) }}
-
-func (session *Session) beginTransaction(isWrite, isAutocommit bool) *txn.Transaction {
-	node := session.engine.node
-	if isAutocommit && !isWrite {
-		pooled := readOnlyTransactionPool.Get().(*txn.Transaction)
-		*pooled, session.hasPooledTransaction = *txn.BeginReadOnly(node.Store().Snapshot()), true
-		return pooled
-	} else if session.isReadOnly() {
-		return txn.BeginReadOnly(node.Store().Snapshot())
-	}
-	membership := node.Ledger().Membership().At(node.Store().Height() + 1)
-	return txn.Begin(node.Store(), txn.Options{
-		Limits: &membership.Limits, Rules: membership.Rules(), Scheduler: node.Scheduler(), MemoryPool: &session.engine.transactionMemory,
-		CountsMatchedRows: session.CountsFoundRows(), IsAutocommit: isAutocommit, PartyName: session.partyName,
-	})
 }
 
 // Begin commits an open transaction and starts an explicit one.
@@ -246,30 +171,10 @@ func (session *Session) Commit() error {
 	return session.commitRequest()
 }
 
-// getAccessMode returns the mode of the open or next transaction.
-func (session *Session) getAccessMode() string {
-	if session.isReadOnly() {
-		return ast.TxReadOnly
-	}
-	return ast.TxReadWrite
-}
-
 // Rollback ends the transaction without committing it.
 func (session *Session) Rollback() {
-	session.closeTransaction()
-	session.releaseRecording()
 	if session.hasWriteStatement {
 		session.idempotency = idempotencyState{}
 	}
-	session.transactionState = transactionState{}
-}
-
-func (session *Session) closeTransaction() {
-	if session.transaction != nil {
-		session.transaction.Close()
-	}
-	if session.hasPooledTransaction {
-		readOnlyTransactionPool.Put(session.transaction)
-	}
-	session.transaction, session.hasStaleSnapshot, session.hasPooledTransaction = nil, false, false
+	session.endTransaction()
 }

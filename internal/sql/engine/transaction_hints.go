@@ -12,7 +12,7 @@ import (
 
 // applyTextHints reads and applies the hints of the first statement of text.
 func (session *Session) applyTextHints(text string) (parse.TransactionHints, error) {
-	hints, err := parse.ReadTransactionHints(text, session.parserOptions)
+	hints, err := parse.ReadTransactionHints(text, session.ParserOptions)
 	if err != nil || hints.CountComments() == 0 {
 		return hints, err
 	} else if hints.HasPlaceholder {
@@ -59,7 +59,7 @@ func (session *Session) applyHints(hints *parse.TransactionHints, key table.Valu
 // recordUnappliedHints follows the failure of text with cause, before any hints in it were applied. The client may
 // continue as if they were in force. So the transaction starts, and cannot commit writes without a key.
 func (session *Session) recordUnappliedHints(text string, cause error) {
-	hints, _ := parse.ReadTransactionHints(text, session.parserOptions) // Invalid hints count too.
+	hints, _ := parse.ReadTransactionHints(text, session.ParserOptions) // Invalid hints count too.
 	if session.statement.isPrepare || hints.NeedsOwnTransaction {
 		return
 	}

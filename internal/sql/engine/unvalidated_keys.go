@@ -17,7 +17,7 @@ import (
 
 // recordUnvalidatedTables notes the tables whose foreign keys the next SET foreign_key_checks = 1 validates.
 func (session *Session) recordUnvalidatedTables(planned *ddl.Plan) {
-	if !session.postponesForeignKeys {
+	if !session.PostponesForeignKeys {
 		return
 	}
 	session.pruneUnvalidatedTables()
@@ -43,7 +43,7 @@ func assignsForeignKeyChecks(assignment *ast.SetVarExpr) bool {
 
 // validateForeignKeys follows a SET statement, and acts if that has set foreign_key_checks to 1.
 func (session *Session) validateForeignKeys(tree *ast.Set) error {
-	if len(session.unvalidatedTables) == 0 || session.postponesForeignKeys || !slices.ContainsFunc(tree.Exprs, assignsForeignKeyChecks) {
+	if len(session.unvalidatedTables) == 0 || session.PostponesForeignKeys || !slices.ContainsFunc(tree.Exprs, assignsForeignKeyChecks) {
 		return nil
 	}
 	session.pruneUnvalidatedTables()
@@ -61,7 +61,7 @@ func (session *Session) validateForeignKeys(tree *ast.Set) error {
 // resumeValidation validates the keys that SET foreign_key_checks = 1 skipped, once the transaction has ended.
 // A failure is a warning, because an error would tell the client that its transaction did not commit.
 func (session *Session) resumeValidation() {
-	if len(session.unvalidatedTables) == 0 || session.postponesForeignKeys || session.transaction != nil {
+	if len(session.unvalidatedTables) == 0 || session.PostponesForeignKeys || session.transaction != nil {
 		return
 	}
 	session.pruneUnvalidatedTables()
@@ -93,8 +93,5 @@ func (session *Session) executeInternalDDL(text string) error {
 	if err != nil {
 		return err
 	}
-	saved := session.sessionState
-	defer func() { session.sessionState = saved }()
-	session.sessionState = sessionState{settings: saved.settings}
-	return session.executeDDL(statement)
+	return session.runIsolated(func() error { return session.executeDDL(statement) })
 }

@@ -24,7 +24,7 @@ func (execution *execution) FormatView(view *catalog.View) (header, query string
 		asOf = scalar.NewConstant(height, scalar.Parameter{Value: height}.GetType())
 	}
 	planner := execution.newPlanner(view.Database)
-	planner.settings.requiresFullGroupBy = false
+	planner.settings.RequiresFullGroupBy = false
 	return ddl.FormatView(view, func(tree ast.SelectStatement) (parse.Replacements, error) {
 		return planner.newBinder(nil).ResolveStoredViewNames(tree, view, asOf)
 	})

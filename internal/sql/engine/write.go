@@ -31,7 +31,7 @@ func (execution *execution) beginWrite() *dml.Execution {
 	}
 	write.Environment, write.Session, write.Writer = execution.environment, session, session.Writer()
 	write.RepeatedRowCount, write.RepeatedParameters = execution.template.RepeatedRowCount, execution.template.RepeatedParameters
-	write.PublishesConditions, write.LocksInScans = session.publishesConditions, true
+	write.PublishesConditions, write.LocksInScans = session.PublishesConditions, true
 	return write
 }
 

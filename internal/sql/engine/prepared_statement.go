@@ -2,7 +2,6 @@ package engine
 
 import (
 	"errors"
-	"strings"
 	"time"
 	"weak"
 
@@ -12,96 +11,10 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
-	"github.com/vinterhall/vinterdb/internal/sql/template"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
-
-// errInvalidTemplate ends an attempt at a template that cannot be planned. The statement then runs as written, which
-// either succeeds or gives an error in the client's own terms. The session keeps its idempotency key and access mode.
-var errInvalidTemplate = errors.New("the template has no plan")
-
-// Query implements wire.Session.
-func (session *Session) Query(text string) error {
-	session.idempotency.suspension.detectFallback(text, session.parserOptions)
-	for allocatedSize := len(text); ; {
-		session.startStatement(text)
-		remainder, err := session.executeFirstStatement(text)
-		if err = session.finishStatement(err); err != nil || remainder == "" {
-			return err
-		}
-		// The cache may keep the last statement, which must not keep a large packet in memory.
-		if text = remainder; len(text) < allocatedSize/2 {
-			text, allocatedSize = strings.Clone(text), len(text)
-		}
-	}
-}
-
-func (session *Session) executeFirstStatement(text string) (remainder string, err error) {
-	hints, err := session.applyTextHints(text)
-	if err != nil {
-		return "", err
-	}
-	execution, cache := session.acquireExecution(), &session.engine.statements
-	defer execution.release()
-	if scanned := &execution.template; scanned.Scan(text, session.parserOptions) && scanned.TransactionHintCount == hints.CountComments() &&
-		(scanned.Remainder == "" || session.conn.AllowsMultiStatements()) {
-		cached := cache.loadStatement(session.Context(), session.newStatementKey(table.NewBytes(scanned.Text).Text()))
-		if cached.err == nil && cached.parsed.ParameterCount == len(scanned.Parameters) {
-			if err := execution.reservePlan(text, scanned.MeasureRepeatedRows()); err != nil {
-				return "", err
-			}
-			session.announceRemainder(scanned.Remainder)
-			if err := execution.executeStatement(cached); !errors.Is(err, errInvalidTemplate) {
-				return scanned.Remainder, err
-			}
-		}
-	}
-	execution.template.Reset()
-	if len(text) <= template.MaxLength {
-		text = hints.RemoveKey(text)
-	}
-	key := session.newStatementKey(text)
-	if err := execution.reservePlan(text, key.estimatePlanSize()); err != nil {
-		return "", err
-	}
-	cached := cache.findStatement(key)
-	if cached == nil {
-		cached, remainder = session.parseFirstStatement(text)
-	}
-	if err := cached.checkHints(&hints); err != nil {
-		return "", err
-	}
-	session.announceRemainder(remainder)
-	return remainder, execution.executeStatement(cached)
-}
-
-func (session *Session) newStatementKey(text string) statementKey {
-	return statementKey{database: session.database, text: text, options: session.parserOptions}
-}
-
-func (session *Session) parseFirstStatement(text string) (created *statement, remainder string) {
-	if session.conn.AllowsMultiStatements() {
-		parsed, suffix, err := parse.ParseFirst(session.Context(), text, session.parserOptions)
-		created, remainder = newStatement(session.database, parsed, err), suffix
-	} else {
-		parsed, err := parse.ParseContext(session.Context(), text, session.parserOptions)
-		created = newStatement(session.database, parsed, err)
-	}
-	if remainder == "" && created.err == nil {
-		session.engine.statements.storeStatement(session.newStatementKey(text), created)
-	}
-	return created, remainder
-}
-
-func (session *Session) announceRemainder(remainder string) {
-	if remainder == "" {
-		session.conn.Status &^= wire.StatusMoreResults
-	} else {
-		session.conn.Status |= wire.StatusMoreResults
-	}
-}
 
 // preparedStatement keeps the default database and the grammar of the time at which it was prepared.
 type preparedStatement struct {
@@ -133,7 +46,7 @@ func (session *Session) RefusePrepare(text string, cause error) error {
 }
 
 func (session *Session) prepareStatement(text string) (prepared *preparedStatement, err error) {
-	hints, err := parse.ReadTransactionHints(text, session.parserOptions)
+	hints, err := parse.ReadTransactionHints(text, session.ParserOptions)
 	if err != nil {
 		return nil, err
 	}
@@ -197,7 +110,7 @@ func (prepared *preparedStatement) Execute(parameters []wire.Parameter) error {
 	execution := session.acquireExecution()
 	defer execution.release()
 	for index := range parameters {
-		converted, isValid := convertParameter(&parameters[index], session.timeZone)
+		converted, isValid := convertParameter(&parameters[index], session.TimeZone)
 		if !isValid {
 			return session.finishStatement(sqlerror.NewError(sqlerror.CodeWrongArguments, "Parameter %d is not a valid DECIMAL: %.100q", index+1, parameters[index].Bytes))
 		}
