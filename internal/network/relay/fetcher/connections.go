@@ -1,0 +1,98 @@
+package fetcher
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// heartbeatDueTimeout without a sibling's heartbeat that the ledger has reached links a node to the log.
+	heartbeatDueTimeout = 450 * time.Millisecond
+	// logLinkDuration is how long the links to the log outlast their reason.
+	logLinkDuration = 5 * time.Second
+)
+
+// updateConnections derives the links, subscriptions and watches from the state.
+func (m *Machine) updateConnections() {
+	party := &m.party
+	if party.pendingHeartbeat.time > 0 && party.pendingHeartbeat.height <= m.ledger.height {
+		party.currentTime, party.pendingHeartbeat = party.pendingHeartbeat.time, announcement{}
+	}
+	// The standby is the replica node that would take over. It hears from the log itself, and so notices a paused fetcher.
+	isStandby := m.state == Following && !m.self.IsVerifier && m.countPredecessors() == 0
+	if m.state != Following || isStandby || party.vacancyTime > 0 || m.hasPassed(party.currentTime+heartbeatDueTimeout) {
+		m.logLinksEndTime = m.now + logLinkDuration
+	}
+	watched, leader := m.findWatchedSource(isStandby), m.findLeader()
+	for _, source := range m.sources {
+		m.setLinked(source, !isLogNode(source) || !m.hasPassed(m.logLinksEndTime))
+		m.setSubscribed(source, source == m.stream.source || source == m.stream.race.challenger ||
+			m.isFetching(source) && m.findOldestRequest(source) == nil)
+		isPulled := (m.state == Pulling || m.state == Draining) && isLogNode(source) && (m.prefersLeader || source != leader)
+		m.setWatched(source, source == watched || isPulled)
+	}
+}
+
+func isWatchable(source *source) bool { return isLogNode(source) && servesRanges(source) }
+
+// findWatchedSource returns the log node whose checkpoints show that a batch is late: the best one that does not stream.
+func (m *Machine) findWatchedSource(isStandby bool) *source {
+	streaming := m.stream.source
+	if isStandby {
+		streaming = m.findBestSource(isLogNode)
+	} else if m.state == Following {
+		return nil
+	}
+	watched := m.findBestSource(func(log *source) bool { return isWatchable(log) && log != streaming })
+	if watched == nil && isStandby {
+		return streaming
+	}
+	return watched
+}
+
+func (m *Machine) addAction(source *source, isOn bool, on, off ActionKind) {
+	if !isOn {
+		on = off
+	}
+	m.actions = append(m.actions, Action{Kind: on, Source: source.ID})
+}
+
+func (m *Machine) setLinked(source *source, isLinked bool) {
+	if source.isLinked != isLinked {
+		source.isLinked, source.status = isLinked, sourceStatus{}
+		m.forgetConnection(source)
+		m.addAction(source, isLinked, Link, Unlink)
+	}
+}
+
+func (m *Machine) setSubscribed(source *source, isSubscribed bool) {
+	if source.isConnected && source.isSubscribed != isSubscribed {
+		source.isSubscribed, source.subscribeTime = isSubscribed, m.now
+		m.addAction(source, isSubscribed, Subscribe, Unsubscribe)
+	}
+}
+
+func (m *Machine) setWatched(source *source, isWatched bool) {
+	if status := &source.status; status.reportTime > 0 && !source.isPreviousRelease && status.isWatched != isWatched {
+		status.isWatched = isWatched
+		m.addAction(source, isWatched, Watch, Unwatch)
+	}
+}
+
+func (m *Machine) resetConnection(source *source) {
+	if source.isConnected {
+		m.actions = append(m.actions, Action{Kind: ResetConnection, Source: source.ID})
+	}
+	m.forgetConnection(source)
+}
+
+// forgetConnection ends the stream and the requests of source's data connection.
+func (m *Machine) forgetConnection(source *source) {
+	source.isConnected, source.isSubscribed = false, false
+	if source == m.stream.source {
+		m.stream.source = nil
+	} else if source == m.stream.race.challenger {
+		m.stream.endRace()
+	}
+	m.pull.ranges = slices.DeleteFunc(m.pull.ranges, func(request heightRange) bool { return request.source == source && !request.isReceived })
+}

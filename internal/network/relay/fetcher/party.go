@@ -1,0 +1,172 @@
+package fetcher
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// startDuration lets a starting node hear from its siblings before it fetches.
+	startDuration = 250 * time.Millisecond
+	// takeoverDelay is how long a node waits for each sibling that should take over before it.
+	takeoverDelay = 50 * time.Millisecond
+	probeInterval = 50 * time.Millisecond
+	// heartbeatTimeout is how long a heartbeat shows that a sibling of the previous release is current.
+	heartbeatTimeout = 700 * time.Millisecond
+
+	// While a batch is late, a node rejects a fetcher that does not answer a probe within probeTimeout, receives nothing for
+	// stallTimeout and two round trips, or does not reduce its lag within fetcherLagPeriod.
+	probeTimeout     = 15 * time.Millisecond
+	stallTimeout     = 300 * time.Millisecond
+	fetcherLagPeriod = 3 * time.Second
+	// The three are multiplied by the length of partyState.rejections in rejectionPeriods, so that slow nodes settle.
+	rejectionPeriod    = 2 * time.Second
+	maxRejectionPeriod = 64 * time.Second
+)
+
+// partyState is a node's part in the choice of the party's fetcher.
+type partyState struct {
+	claim uint64
+	// vacancyTime is since when no sibling has been a usable fetcher, or 0.
+	vacancyTime instant
+	rejections  backoff
+	// pendingHeartbeat is a sibling's heartbeat above the ledger. currentTime is the arrival of the last one that the ledger has reached.
+	pendingHeartbeat announcement
+	currentTime      instant
+}
+
+// GetProgress returns what the node reports to its siblings.
+func (m *Machine) GetProgress() Progress {
+	return Progress{m.ledger.height, m.party.claim, m.receivedBytes, m.isOverloaded}
+}
+
+// isFetching reports whether sibling takes batches from outside the party. One of the previous release makes no claim. It
+// fetches or follows only siblings of a lower rank, and forwards heartbeats while it is current.
+func (m *Machine) isFetching(sibling *source) bool {
+	if sibling.Kind == Sibling && sibling.isPreviousRelease {
+		return sibling.Rank < m.self.Rank && !m.hasPassed(sibling.status.heartbeatTime+heartbeatTimeout)
+	}
+	return sibling.Kind == Sibling && sibling.status.Claim > 0
+}
+
+func (m *Machine) isUsableFetcher(sibling *source) bool {
+	return m.isFetching(sibling) && m.isResponsive(sibling) && !m.isSuspect(sibling) &&
+		(sibling.isPreviousRelease || sibling.status.Claim != sibling.status.rejectedClaim)
+}
+
+// countPredecessors returns the number of siblings that should take over before this node.
+func (m *Machine) countPredecessors() (count int) {
+	for _, sibling := range m.sources {
+		if sibling.Kind == Sibling && !sibling.isPreviousRelease && !m.isFetching(sibling) && m.isResponsive(sibling) && cmp.Or(
+			compareBools(sibling.status.IsOverloaded, m.isOverloaded), cmp.Compare(sibling.Rank, m.self.Rank)) < 0 {
+			count++
+		}
+	}
+	return count
+}
+
+// updateRole moves the node between Following and the other states.
+func (m *Machine) updateRole() {
+	for _, sibling := range m.sources {
+		switch {
+		case !m.isUsableFetcher(sibling):
+			sibling.status.lag = lagTrend{}
+		case m.state != Following:
+			m.resolveClaims(sibling)
+		case m.isTooSlow(sibling) || m.isBetterFetcherThan(sibling):
+			m.rejectFetcher(sibling)
+		}
+		sibling.status.hasNewReply = false
+	}
+	if m.state == Following && m.isTakeoverDue() {
+		m.enterState(Streaming)
+	}
+	hasOutsideSource := m.findSource(func(source *source) bool {
+		return source.Kind != Sibling && (source.isConnected || m.isResponsive(source))
+	}) != nil
+	if m.state == Following || !hasOutsideSource {
+		m.party.claim = 0
+	} else if m.party.claim == 0 {
+		m.raiseClaim()
+	}
+}
+
+// raiseClaim uses the clock as a lower bound, so that a claim never repeats one that a sibling has rejected.
+func (m *Machine) raiseClaim() {
+	m.party.claim = uint64(m.now / time.Microsecond)
+	for _, sibling := range m.sources {
+		if m.isFetching(sibling) {
+			m.party.claim = max(m.party.claim, sibling.status.Claim+1)
+		}
+	}
+}
+
+func (m *Machine) isTakeoverDue() bool {
+	if m.findSource(m.isUsableFetcher) != nil {
+		m.party.vacancyTime = 0
+		return false
+	}
+	m.party.vacancyTime = cmp.Or(m.party.vacancyTime, m.now)
+	hasSilentSibling := m.findSource(func(source *source) bool { return source.Kind == Sibling && source.status.reportTime == 0 }) != nil
+	return (!hasSilentSibling || m.hasPassed(startInstant+startDuration)) &&
+		m.hasPassed(m.party.vacancyTime+time.Duration(m.countPredecessors())*takeoverDelay)
+}
+
+// resolveClaims makes this node yield to rival if that has the higher claim and is not behind. Only the reply to a probe
+// shows the rival's present height: other reports may have waited while this node was paused.
+func (m *Machine) resolveClaims(rival *source) {
+	isOutbid := cmp.Or(cmp.Compare(rival.status.Claim, m.party.claim), cmp.Compare(m.self.Rank, rival.Rank)) > 0
+	switch {
+	case rival.isPreviousRelease || isOutbid && rival.status.hasNewReply && rival.status.Height >= m.ledger.getEarlierHeight(m.now):
+		m.enterState(Following)
+		m.party.vacancyTime, rival.status.fetchTime = 0, m.now
+	case isOutbid && rival.status.hasNewReply && m.party.claim > 0:
+		m.raiseClaim()
+	case isOutbid:
+		m.probeSibling(rival)
+	}
+}
+
+func (m *Machine) probeSibling(sibling *source) {
+	if status := &sibling.status; !sibling.isPreviousRelease && !status.isProbed && m.hasPassed(status.probeTime+probeInterval) {
+		status.isProbed, status.probeTime = true, m.now
+		m.actions = append(m.actions, Action{Kind: Probe, Source: sibling.ID})
+	}
+}
+
+// isTooSlow reports whether this node might get the late batches sooner than fetcher does. A fetcher that answers, receives
+// and reduces its lag is limited by the party's link, which a second one would only share.
+func (m *Machine) isTooSlow(fetcher *source) bool {
+	status, factor := &fetcher.status, time.Duration(1)
+	if rejections := m.party.rejections; m.now-rejections.endTime < rejections.duration {
+		factor = 2 * rejections.duration / rejectionPeriod
+	}
+	isLagPersistent := m.isLagPersistent(&status.lag, max(m.ledger.height, status.Height), factor*fetcherLagPeriod)
+	announced, _ := m.findAnnouncementTime(m.ledger.height)
+	if !m.hasElapsed(announced, lateDelay) {
+		return false
+	}
+	m.probeSibling(fetcher)
+	progressTime := max(announced, fetcher.receiveTime, fetcher.subscribeTime)
+	if status.isProbed && m.hasPassed(max(status.probeTime, fetcher.receiveTime)+factor*probeTimeout) {
+		return true
+	} else if status.Height == m.ledger.height {
+		progressTime = max(progressTime, status.fetchTime)
+	}
+	return isLagPersistent || m.hasPassed(progressTime+factor*stallTimeout+2*m.getLogRoundTrip())
+}
+
+// isBetterFetcherThan reports whether this node is a current replica node, and fetcher is overloaded or a verifier.
+func (m *Machine) isBetterFetcherThan(fetcher *source) bool {
+	return (fetcher.status.IsOverloaded || fetcher.IsVerifier) && !m.self.IsVerifier && !m.isOverloaded &&
+		m.ledger.height >= fetcher.status.Height && m.hasPassed(m.party.rejections.endTime)
+}
+
+func (m *Machine) rejectFetcher(fetcher *source) {
+	fetcher.status.rejectedClaim = fetcher.status.Claim
+	// One that answers, but keeps its batches, would stay ahead and outbid this node.
+	if fetcher.isPreviousRelease || !fetcher.status.isProbed && fetcher.status.Height > m.ledger.height {
+		m.recordFailure(fetcher)
+	}
+	m.party.rejections.extend(m.now, rejectionPeriod, maxRejectionPeriod)
+}

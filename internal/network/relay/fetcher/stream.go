@@ -1,0 +1,163 @@
+package fetcher
+
+import (
+	"time"
+
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	// maxStreamLag and four round trips are the time that a stream has for a batch that its own source has announced.
+	maxStreamLag = 400 * time.Millisecond
+	// maxSubscriptionGap is the most missing batches with which a stream starts.
+	maxSubscriptionGap = 512
+	// streamLagPeriod is how long a stream may stay behind other sources without reducing its lag.
+	streamLagPeriod = time.Second
+	// raceTimeout and two round trips end a race whose challenger does not deliver.
+	raceTimeout = time.Second
+	// The delay before a race for a late batch doubles up to maxHedgeDelay while the first stream wins them, as it does after
+	// a lost packet. It returns to lateDelay after hedgeResetDuration without such a race.
+	maxHedgeDelay      = 200 * time.Millisecond
+	hedgeResetDuration = 10 * time.Second
+	// partyNodeDelay replaces lateDelay if the source that has the batch is no log node.
+	partyNodeDelay = 250 * time.Millisecond
+)
+
+// streamState is the state of a node that is Streaming.
+type streamState struct {
+	source *source
+	// height is the highest that source has delivered.
+	height proof.Height
+	race   race
+	lag    lagTrend
+}
+
+// hedgeState outlasts the streams. vainTime is the end of the last raceForLateBatch that the first stream won.
+type hedgeState struct {
+	delay    time.Duration
+	vainTime instant
+}
+
+// raceKind is the reason for a race, and decides its winner.
+type raceKind uint8
+
+const (
+	// raceForLateBatch starts when the stream is silent. The first delivery of the late batch wins.
+	raceForLateBatch raceKind = iota + 1
+	// raceForLead starts when the stream lags persistently. The challenger must deliver what it has announced, and be ahead.
+	raceForLead
+	// raceForPreference starts when the stream's source is not the preferred one. The challenger must only be current.
+	raceForPreference
+)
+
+// race is a second stream, which replaces the first or ends. A slow link delays both alike, so only a slow source loses.
+type race struct {
+	kind       raceKind
+	challenger *source
+	startTime  instant
+	// height is what the challenger must deliver.
+	height proof.Height
+}
+
+func (m *Machine) updateStream() {
+	stream := &m.stream
+	if stream.source == nil {
+		*stream = streamState{source: stream.race.challenger}
+	}
+	if stream.source == nil {
+		if m.findRangeSource(m.ledger.height+maxSubscriptionGap) != nil {
+			m.startPulling()
+			return
+		}
+		stream.source = m.findBestSource(func(source *source) bool { return isLogNode(source) || source.status.Height > m.ledger.height })
+		if stream.source == nil {
+			return
+		}
+	}
+	m.setSubscribed(stream.source, true)
+	announced := max(stream.source.status.announcements.findFirstAbove(m.ledger.height), stream.source.subscribeTime)
+	switch challenger := stream.race.challenger; {
+	case m.hasElapsed(announced, maxStreamLag+4*stream.source.roundTrip) && m.findRangeSource(m.ledger.height) != nil:
+		m.startPulling()
+	case challenger == nil:
+		m.startRace()
+	default:
+		startTime := stream.race.startTime
+		if stream.race.kind == raceForLateBatch {
+			startTime = max(startTime, challenger.receiveTime)
+		}
+		if m.hasPassed(startTime + raceTimeout + 2*challenger.roundTrip) {
+			m.abandonSource(challenger)
+		}
+	}
+}
+
+// startRace adds a second stream if there is a reason for one.
+func (m *Machine) startRace() {
+	stream := &m.stream
+	isLagPersistent := m.isLagPersistent(&stream.lag, m.ledger.height, streamLagPeriod)
+	if next := m.findBestSource(m.isHedgeDue); next != nil {
+		stream.race = race{raceForLateBatch, next, m.now, m.ledger.height + 1}
+	} else if next = m.findBestSource(m.isAheadOfStream); next != nil && isLagPersistent {
+		stream.race = race{raceForLead, next, m.now, next.status.Height}
+	} else if next = m.findBestSource(isLogNode); next != nil && next != stream.source && m.isResponsive(next) && !m.isPenalized(next) &&
+		(stream.lag.startTime == 0 || !isLogNode(stream.source)) { // A second stream would slow one that is catching up.
+		stream.race = race{raceForPreference, next, m.now, 0}
+	} else {
+		return
+	}
+	m.hasPassed(m.now + raceTimeout + 2*stream.race.challenger.roundTrip)
+}
+
+func (m *Machine) isAheadOfStream(other *source) bool {
+	return other != m.stream.source && !m.isSuspect(other) && m.hasElapsed(other.status.announcements.findFirstAbove(m.ledger.height), lateDelay)
+}
+
+func (m *Machine) getHedgeDelay() time.Duration {
+	if m.now-m.hedge.vainTime > hedgeResetDuration {
+		return lateDelay
+	}
+	return m.hedge.delay
+}
+
+// isHedgeDue reports whether the stream's silence explains why a batch that other has is late. If the stream kept delivering
+// after the announcement, it has a backlog, and must be silent for as long again.
+func (m *Machine) isHedgeDue(other *source) bool {
+	announced, current := other.status.announcements.findFirstAbove(m.ledger.height), m.stream.source
+	if announced == never || other == current {
+		return false
+	}
+	delay := m.getHedgeDelay()
+	if m.isSuspect(other) && !m.isSuspect(current) {
+		delay = suspectDelay
+	} else if !isLogNode(other) {
+		delay = partyNodeDelay
+	}
+	silenceStart := max(announced, current.receiveTime, current.subscribeTime+current.roundTrip)
+	return m.hasPassed(silenceStart + max(delay, current.receiveTime-announced))
+}
+
+// decideRace handles a stream's delivery of the batches up to height.
+func (m *Machine) decideRace(deliverer *source, height proof.Height) {
+	stream := &m.stream
+	switch race := stream.race; {
+	case deliverer == stream.source:
+		if stream.height = height; race.kind == raceForLateBatch && height >= race.height {
+			m.hedge = hedgeState{min(2*m.getHedgeDelay(), maxHedgeDelay), m.now}
+			stream.endRace()
+		}
+	case deliverer != race.challenger || height < race.height:
+	case race.kind == raceForPreference:
+		if height >= m.ledger.getEarlierHeight(m.now) {
+			*stream = streamState{source: deliverer, height: height}
+		}
+	case height > stream.height:
+		if stream.source != nil {
+			m.penalize(stream.source)
+		}
+		deliverer.penalty.endTime, deliverer.suspicion.endTime = min(deliverer.penalty.endTime, m.now), min(deliverer.suspicion.endTime, m.now)
+		*stream = streamState{source: deliverer, height: height}
+	}
+}
+
+func (stream *streamState) endRace() { stream.race = race{} }
