@@ -24,11 +24,12 @@ func (m *Machine) updateConnections() {
 		m.logLinksEndTime = m.now + logLinkDuration
 	}
 	watched, leader := m.findWatchedSource(isStandby), m.findLeader()
+	isHeld := m.state == Pulling && !m.hasPassed(m.pull.hold.endTime)
 	for _, source := range m.sources {
 		m.setLinked(source, !isLogNode(source) || !m.hasPassed(m.logLinksEndTime))
 		m.setSubscribed(source, source == m.stream.source || source == m.stream.race.challenger ||
 			m.isFetching(source) && m.findOldestRequest(source) == nil)
-		isPulled := (m.state == Pulling || m.state == Draining) && isLogNode(source) && (m.prefersLeader || source != leader)
+		isPulled := isHeld && isLogNode(source) && (m.prefersLeader || source != leader)
 		m.setWatched(source, source == watched || isPulled)
 	}
 }
@@ -76,6 +77,13 @@ func (m *Machine) setWatched(source *source, isWatched bool) {
 	if status := &source.status; status.reportTime > 0 && !source.isPreviousRelease && status.isWatched != isWatched {
 		status.isWatched = isWatched
 		m.addAction(source, isWatched, Watch, Unwatch)
+	}
+}
+
+func (m *Machine) probeSource(source *source) {
+	if status := &source.status; status.reportTime > 0 && !source.isPreviousRelease && !status.isProbed && m.hasPassed(status.probeTime+probeInterval) {
+		status.isProbed, status.probeTime = true, m.now
+		m.actions = append(m.actions, Action{Kind: Probe, Source: source.ID})
 	}
 }
 

@@ -204,7 +204,6 @@ func (event Heartbeat) apply(m *Machine) {
 func (event BytesReceived) apply(m *Machine) {
 	m.updateSource(event.Source, func(source *source) {
 		source.receivedBytes, source.receiveTime = source.receivedBytes+event.ByteCount, m.now
-		m.pull.sampleBytes += event.ByteCount
 		if source.Kind != Sibling {
 			m.receivedBytes += event.ByteCount
 		}

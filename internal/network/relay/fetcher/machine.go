@@ -59,15 +59,17 @@ const (
 type Machine struct {
 	state State
 	// self has only Rank and IsVerifier.
-	self            Peer
-	prefersLeader   bool
-	sources         []*source
-	isOverloaded    bool
-	ledger          ledgerHeights
-	receivedBytes   uint64 // from all sources but siblings
-	party           partyState
-	stream          streamState
-	pull            pullState
+	self          Peer
+	prefersLeader bool
+	sources       []*source
+	isOverloaded  bool
+	ledger        ledgerHeights
+	receivedBytes uint64 // from all sources but siblings
+	party         partyState
+	stream        streamState
+	pull          pullState
+	// linkQueueDelay is the last queueDelay of a source outside the party.
+	linkQueueDelay  time.Duration
 	hedge           hedgeState
 	logLinksEndTime instant
 

@@ -121,8 +121,11 @@ func TestPacketLossCostsAtMostTwoRoundTrips(t *testing.T) {
 				s.roundTrip, s.lossRate, s.bytesPerSecond = 40*time.Millisecond, 0.01, bytesPerSecond
 			})
 			actual := s.measure(s.nodes[2], time.Minute)
-			require.Less(t, actual.p99, s.roundTrip/2+2*s.roundTrip)
-			require.Less(t, actual.copies, 1.3)
+			if bytesPerSecond == unlimitedRate {
+				require.Less(t, actual.p99, s.roundTrip/2+2*s.roundTrip)
+			}
+			require.Less(t, actual.max, 500*time.Millisecond)
+			require.Less(t, actual.copies, 1.1)
 		})
 	}
 }
@@ -171,7 +174,7 @@ func TestPartyLeavesAFaultyHost(t *testing.T) {
 				s := startSimulation(t, nil)
 				faulty := selectHost(s)
 				fault.apply(faulty)
-				require.Less(t, s.measure(s.nodes[2], 5*time.Second).max, 2*time.Second, "the party must not become stale")
+				require.Less(t, s.measure(s.nodes[2], 8*time.Second).max, 2*time.Second, "the party must not become stale")
 				actual := s.measure(s.nodes[2], time.Minute)
 				require.LessOrEqual(t, actual.median, s.roundTrip/2+4*tick)
 				require.Less(t, actual.max, time.Second)
@@ -197,7 +200,7 @@ func TestFaultySourceBarelySlowsACatchUp(t *testing.T) {
 			s.run(20 * time.Second)
 			s.bytesPerSecond = 11 * streamBytesPerSecond
 			fault.apply(s.logs[0])
-			t.Log(s.runUntilCurrent(100*time.Millisecond, 4*time.Second), "and the minimum is 2s")
+			t.Log(s.runUntilCurrent(200*time.Millisecond, 4*time.Second), "and the minimum is 2s")
 		})
 	}
 }
@@ -276,8 +279,8 @@ func TestPartyRecoversFromRandomFaults(t *testing.T) {
 				faulty, fault := hosts[random.IntN(len(hosts))], faults[random.IntN(len(faults))]
 				if faulty.Kind == LogNode && fault.isForLog || faulty.Kind == Sibling && fault.isForParty {
 					if fault.apply(faulty); faulty.Kind == Sibling && faulty.isDown {
-						faulty.height = proof.Height(random.Uint64N(uint64(faulty.height) + 1))
 						s.run(tick)
+						faulty.height = proof.Height(random.Uint64N(uint64(faulty.height) + 1))
 					}
 				}
 				hosts[random.IntN(len(hosts))].conditions = healthy

@@ -15,10 +15,10 @@ const (
 	heartbeatTimeout = 700 * time.Millisecond
 
 	// While a batch is late, a node rejects a fetcher that does not answer a probe within probeTimeout, receives nothing for
-	// stallTimeout and two round trips, or does not reduce its lag within fetcherLagPeriod.
-	probeTimeout     = 15 * time.Millisecond
-	stallTimeout     = 300 * time.Millisecond
-	fetcherLagPeriod = 3 * time.Second
+	// stallTimeout and two round trips, or does not reduce its lag in maxLagPeriodCount periods.
+	probeTimeout      = 15 * time.Millisecond
+	stallTimeout      = 300 * time.Millisecond
+	maxLagPeriodCount = 7
 	// The three are multiplied by the length of partyState.rejections in rejectionPeriods, so that slow nodes settle.
 	rejectionPeriod    = 2 * time.Second
 	maxRejectionPeriod = 64 * time.Second
@@ -123,14 +123,7 @@ func (m *Machine) resolveClaims(rival *source) {
 	case isOutbid && rival.status.hasNewReply && m.party.claim > 0:
 		m.raiseClaim()
 	case isOutbid:
-		m.probeSibling(rival)
-	}
-}
-
-func (m *Machine) probeSibling(sibling *source) {
-	if status := &sibling.status; !sibling.isPreviousRelease && !status.isProbed && m.hasPassed(status.probeTime+probeInterval) {
-		status.isProbed, status.probeTime = true, m.now
-		m.actions = append(m.actions, Action{Kind: Probe, Source: sibling.ID})
+		m.probeSource(rival)
 	}
 }
 
@@ -141,19 +134,22 @@ func (m *Machine) isTooSlow(fetcher *source) bool {
 	if rejections := m.party.rejections; m.now-rejections.endTime < rejections.duration {
 		factor = 2 * rejections.duration / rejectionPeriod
 	}
-	isLagPersistent := m.isLagPersistent(&status.lag, max(m.ledger.height, status.Height), factor*fetcherLagPeriod)
+	m.updateLagTrend(&status.lag, max(m.ledger.height, status.Height), lateDelay+2*m.getLogRoundTrip())
 	announced, _ := m.findAnnouncementTime(m.ledger.height)
 	if !m.hasElapsed(announced, lateDelay) {
 		return false
 	}
-	m.probeSibling(fetcher)
+	m.probeSource(fetcher)
+	m.setSubscribed(fetcher, true)
 	progressTime := max(announced, fetcher.receiveTime, fetcher.subscribeTime)
 	if status.isProbed && m.hasPassed(max(status.probeTime, fetcher.receiveTime)+factor*probeTimeout) {
 		return true
 	} else if status.Height == m.ledger.height {
 		progressTime = max(progressTime, status.fetchTime)
 	}
-	return isLagPersistent || m.hasPassed(progressTime+factor*stallTimeout+2*m.getLogRoundTrip())
+	// A takeover would discard the received part of a large batch.
+	isWithinBatch := m.now-status.heightTime > stallTimeout
+	return status.lag.periodCount >= int(factor)*maxLagPeriodCount && !isWithinBatch || m.hasPassed(progressTime+factor*stallTimeout+2*(m.getLogRoundTrip()+m.linkQueueDelay))
 }
 
 // isBetterFetcherThan reports whether this node is a current replica node, and fetcher is overloaded or a verifier.

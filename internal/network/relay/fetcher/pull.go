@@ -10,12 +10,12 @@ import (
 )
 
 const (
-	// The window, which limits the bytes in flight, is what the sources deliver in twice a round trip and queueDelay. So it
-	// grows until the link is full, and a heartbeat then waits behind a queue of about one round trip and twice queueDelay.
+	// The window limits the bytes in flight. It grows while replies take less than two round trips and targetDelay, and
+	// shrinks otherwise. So it fills the link, but a heartbeat waits behind no longer a queue than that.
+	targetDelay        = 100 * time.Millisecond
 	minWindowBytes     = 32 << 10
-	initialWindowBytes = 256 << 10
+	initialWindowBytes = 64 << 10
 	maxWindowBytes     = 8 << 20
-	queueDelay         = 50 * time.Millisecond
 	// A range is meant to have a part of the window, so that a slow source holds back little.
 	rangesPerWindow   = 4
 	maxRangeBytes     = 128 << 10
@@ -37,7 +37,7 @@ const (
 	// connection may be unable to carry the stream, as with heavy packet loss.
 	holdPeriod      = 5 * time.Second
 	minHoldDuration = 2 * time.Second
-	maxHoldDuration = 32 * time.Second
+	maxHoldDuration = 128 * time.Second
 )
 
 // pullState is the state of a node that is Pulling or Draining.
@@ -47,9 +47,6 @@ type pullState struct {
 	windowBytes int
 	// batchBytes is the moving average of a batch's size as sent.
 	batchBytes int
-	// sampleBytes have arrived since sampleTime.
-	sampleBytes uint64
-	sampleTime  instant
 	// answeredTime is the latest instant at which a request to a source outside the party is known to have been answerable by
 	// now, however long the link's queue is.
 	answeredTime instant
@@ -76,13 +73,12 @@ func (m *Machine) startPulling() {
 	if m.now-pull.drainTime < holdPeriod {
 		pull.hold.extend(m.now, minHoldDuration, maxHoldDuration)
 	}
-	pull.windowBytes, pull.sampleBytes, pull.sampleTime = initialWindowBytes, 0, m.now
+	pull.windowBytes = initialWindowBytes
 }
 
 func (m *Machine) updateRanges() {
 	pull := &m.pull
 	pull.ranges = slices.DeleteFunc(pull.ranges, func(done heightRange) bool { return done.isReceived && done.lastHeight <= m.ledger.height })
-	m.updateWindow()
 	for _, source := range m.sources {
 		if request := m.findOldestRequest(source); request != nil && m.isOverdue(request) {
 			m.abandonSource(source)
@@ -102,11 +98,12 @@ func (m *Machine) updateRanges() {
 	}
 }
 
-func (m *Machine) updateWindow() {
-	pull, period := &m.pull, 2*(m.getLogRoundTrip()+queueDelay)
-	if elapsed := m.now - pull.sampleTime; elapsed >= period {
-		pull.windowBytes = min(max(int(float64(pull.sampleBytes)*period.Seconds()/elapsed.Seconds()), pull.windowBytes/2, minWindowBytes), maxWindowBytes)
-		pull.sampleBytes, pull.sampleTime = 0, m.now
+// updateWindow takes a reply of byteCount bytes that arrived duration after its request, and still counts as in flight.
+func (m *Machine) updateWindow(byteCount int, duration time.Duration) {
+	const maxGrowth, maxReduction = 2, 0.5
+	change := min(max((2*m.getLogRoundTrip()+targetDelay).Seconds()/max(duration, time.Millisecond).Seconds()-1, -maxReduction), maxGrowth)
+	if inFlight, _ := m.countRangeBytes(); change < 0 || inFlight >= m.pull.windowBytes/2 {
+		m.pull.windowBytes = min(max(m.pull.windowBytes+int(change*float64(byteCount)), minWindowBytes), maxWindowBytes)
 	}
 }
 
@@ -154,7 +151,7 @@ func (m *Machine) requestRanges() {
 		byteCount := int(lastHeight-afterHeight) * pull.batchBytes
 		inFlight, buffered := m.countRangeBytes()
 		isFull := inFlight+byteCount > pull.windowBytes || buffered >= maxBufferedBytes || len(pull.ranges) >= MaxRangeCount
-		if isFull && afterHeight > m.ledger.height {
+		if (isFull || m.isAwaitingIdlerSource(source, afterHeight)) && afterHeight > m.ledger.height {
 			return
 		}
 		index, _ := slices.BinarySearchFunc(pull.ranges, afterHeight, func(next heightRange, height proof.Height) int { return cmp.Compare(next.afterHeight, height) })
@@ -165,6 +162,15 @@ func (m *Machine) requestRanges() {
 		m.actions = append(m.actions, Action{RequestRange, source.ID, afterHeight, lastHeight, 2 * byteCount})
 		m.hasPassed(m.now + source.roundTrip + silenceTimeout)
 	}
+}
+
+// isAwaitingIdlerSource reports whether a watched source with fewer requests than first may be about to announce the batches
+// after afterHeight. Otherwise the one that announces first would get all requests for new batches.
+func (m *Machine) isAwaitingIdlerSource(first *source, afterHeight proof.Height) bool {
+	return isLogNode(first) && !m.hasElapsed(first.status.announcements.findFirstAbove(afterHeight), lateDelay/2) &&
+		m.findSource(func(other *source) bool {
+			return other.status.isWatched && m.countRequests(other) < m.countRequests(first)
+		}) != nil
 }
 
 func servesRanges(source *source) bool { return source.isConnected && !source.isPreviousRelease }
@@ -235,12 +241,13 @@ func (m *Machine) recordRange(sender *source, reply RangeReceived) {
 		return
 	}
 	received := &pull.ranges[index]
+	duration := m.now - received.requestTime
+	m.updateWindow(reply.WireBytes, duration)
 	received.isReceived, received.lastHeight, received.byteCount = true, reply.LastHeight, reply.DecodedBytes
 	pull.batchBytes = max(1, (pull.batchBytes+reply.WireBytes/int(reply.LastHeight-reply.AfterHeight))/2)
-	duration := m.now - received.requestTime
 	for _, other := range m.sources {
 		if request := m.findOldestRequest(other); request != nil && other != sender &&
-			m.now-request.requestTime > 2*duration+other.roundTrip+2*queueDelay && other.receivedBytes-request.startBytes < uint64(reply.WireBytes) {
+			m.now-request.requestTime > 2*duration+other.roundTrip+targetDelay && other.receivedBytes-request.startBytes < uint64(reply.WireBytes) {
 			m.abandonSource(other)
 		}
 	}

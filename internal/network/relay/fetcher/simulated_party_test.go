@@ -68,11 +68,11 @@ type simulatedLink struct {
 	client, server *host
 	status, data   connection
 
-	isWatched, isSubscribed       bool
-	sentHeight                    proof.Height
-	requests                      []Action
-	sentProgress                  Progress
-	reportTime, sentHeartbeatTime time.Duration
+	isWatched, isSubscribed                 bool
+	sentHeight                              proof.Height
+	requests                                []Action
+	sentProgress                            Progress
+	reportTime, pollTime, sentHeartbeatTime time.Duration
 }
 
 // simulation runs the machines of one party against simulated log nodes.
@@ -199,7 +199,7 @@ func (s *simulation) maintainLink(link *simulatedLink) {
 		return isNew
 	}
 	if dial(&link.status) {
-		link.reportTime = -time.Hour
+		link.pollTime = -time.Hour
 	}
 	if dial(&link.data) {
 		s.step(client, Connected{server.ID, !server.isPreviousRelease})
@@ -214,12 +214,19 @@ func (host *host) getProgress() Progress {
 }
 
 func (s *simulation) sendReport(link *simulatedLink, isProbeReply bool, more ...Event) {
-	link.sentProgress, link.reportTime = link.server.getProgress(), s.now
-	report := Reported{link.server.ID, link.sentProgress, s.getRoundTrip(link.client, link.server), isProbeReply}
-	if link.server.isPreviousRelease {
-		report.RoundTrip = 0
+	isPollReply := len(more) > 0 || s.now-link.pollTime >= time.Second
+	if isPollReply {
+		link.pollTime = s.now
 	}
-	link.status.down.send(reportBytes, func() { s.step(link.client, append(more, report)...) })
+	link.sentProgress, link.reportTime = link.server.getProgress(), s.now
+	report := Reported{link.server.ID, link.sentProgress, 0, isProbeReply}
+	sendTime := s.now
+	link.status.down.send(reportBytes, func() {
+		if isPollReply && !link.server.isPreviousRelease {
+			report.RoundTrip = s.getRoundTrip(link.client, link.server)/2 + s.now - sendTime
+		}
+		s.step(link.client, append(more, report)...)
+	})
 }
 
 func (s *simulation) serveStatus(link *simulatedLink) {
@@ -235,7 +242,7 @@ func (s *simulation) serveStatus(link *simulatedLink) {
 				client.heartbeat, client.heartbeatTime = heartbeat, heartbeatTime
 			}
 		})
-	case age >= time.Second, progress.Claim != link.sentProgress.Claim, progress.IsOverloaded != link.sentProgress.IsOverloaded,
+	case s.now-link.pollTime >= time.Second, progress.Claim != link.sentProgress.Claim, progress.IsOverloaded != link.sentProgress.IsOverloaded,
 		link.isWatched && progress.Height > link.sentProgress.Height && age >= 10*time.Millisecond:
 		s.sendReport(link, false)
 	}
@@ -254,9 +261,15 @@ func (s *simulation) serveData(link *simulatedLink) {
 	client, server, isForged := link.client, link.server, link.server.isForging
 	for link.data.down != nil && link.data.down.unsentBytes < socketBufferBytes && !server.isWithholding {
 		switch {
-		case len(link.requests) > 0 && link.requests[0].AfterHeight < server.height:
+		case len(link.requests) > 0 && link.requests[0].LastHeight > server.height:
+			link.requests = nil
+			link.data.down.send(1, func() {
+				link.closeData()
+				s.step(client, Disconnected{server.ID})
+			})
+		case len(link.requests) > 0:
 			request := link.requests[0]
-			lastHeight, byteCount := s.takeBatches(request.AfterHeight, min(request.LastHeight, server.height), request.MaxBytes)
+			lastHeight, byteCount := s.takeBatches(request.AfterHeight, request.LastHeight, request.MaxBytes)
 			reply := RangeReceived{server.ID, request.AfterHeight, lastHeight, byteCount, byteCount}
 			link.requests = link.requests[1:]
 			link.data.down.send(byteCount, func() {

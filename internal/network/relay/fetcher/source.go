@@ -14,6 +14,8 @@ const (
 	// initialRoundTrip applies until a report has measured it, which one of the previous release never does.
 	initialRoundTrip = 100 * time.Millisecond
 
+	lagPeriod = time.Second
+
 	minPenaltyDuration = 8 * time.Second
 	maxPenaltyDuration = 128 * time.Second
 	// suspectDelay is added before the announcement of a suspect source counts, because it may be false.
@@ -29,8 +31,9 @@ type source struct {
 	penalty backoff
 	// suspicion follows a failure to deliver what the source has announced.
 	suspicion backoff
-	// roundTrip follows lower samples at once, and higher ones slowly.
-	roundTrip time.Duration
+	// roundTrip follows lower samples at once, and higher ones slowly. queueDelay is by how much the last sample exceeded it.
+	roundTrip, queueDelay time.Duration
+	hasRoundTripSample    bool
 
 	// The remaining fields describe the data connection.
 	isConnected, isPreviousRelease, isSubscribed bool
@@ -46,14 +49,15 @@ type sourceStatus struct {
 	announcements             announcements
 	isWatched                 bool
 
-	// The remaining fields apply to siblings. fetchTime is that of the last change of ReceivedBytes.
-	fetchTime instant
-	// rejectedClaim is the Claim under which this node has found the sibling too slow.
-	rejectedClaim uint64
-	probeTime     instant
+	probeTime instant
 	// isProbed is set from a probe until its reply, and hasNewReply from that reply until the end of its Step.
 	isProbed, hasNewReply bool
-	lag                   lagTrend
+
+	// The remaining fields apply to siblings. These are the times of the last change of ReceivedBytes or Claim, and of Height.
+	fetchTime, heightTime instant
+	// rejectedClaim is the Claim under which this node has found the sibling too slow.
+	rejectedClaim uint64
+	lag           lagTrend
 }
 
 func (m *Machine) findSource(matches func(*source) bool) *source {
@@ -65,8 +69,11 @@ func (m *Machine) findSource(matches func(*source) bool) *source {
 
 func (m *Machine) recordReport(source *source, report Reported) {
 	status := &source.status
-	if report.ReceivedBytes != status.ReceivedBytes {
+	if report.ReceivedBytes != status.ReceivedBytes || report.Claim != status.Claim {
 		status.fetchTime = m.now
+	}
+	if report.Height != status.Height {
+		status.heightTime = m.now
 	}
 	status.Progress, status.reportTime = report.Progress, m.now
 	if report.IsProbeReply && status.isProbed {
@@ -75,12 +82,21 @@ func (m *Machine) recordReport(source *source, report Reported) {
 	if report.Height > m.ledger.height {
 		status.announcements.add(announcement{report.Height, m.now})
 	}
-	if report.RoundTrip > 0 && source.Kind != Sibling {
-		m.pull.answeredTime = max(m.pull.answeredTime, m.now-report.RoundTrip)
+	if report.RoundTrip > 0 {
+		m.recordRoundTrip(source, report.RoundTrip)
 	}
-	// While the node pulls, its own requests lengthen the samples, and the window would then grow without limit.
-	if sample := report.RoundTrip; sample > 0 && (sample < source.roundTrip || m.state != Pulling) {
-		source.roundTrip = min(sample, source.roundTrip+(sample-source.roundTrip)/8)
+}
+
+func (m *Machine) recordRoundTrip(source *source, sample time.Duration) {
+	switch {
+	case sample < source.roundTrip || !source.hasRoundTripSample:
+		source.roundTrip, source.hasRoundTripSample = sample, true
+	case m.state != Pulling: // The node's own requests lengthen the samples, and the window would grow without limit.
+		source.roundTrip += min(sample-source.roundTrip, source.roundTrip) / 16
+	}
+	source.queueDelay = sample - source.roundTrip
+	if source.Kind != Sibling {
+		m.linkQueueDelay, m.pull.answeredTime = source.queueDelay, max(m.pull.answeredTime, m.now-sample)
 	}
 }
 
@@ -241,27 +257,27 @@ func (backoff *backoff) extend(now instant, minDuration, maxDuration time.Durati
 	backoff.endTime = now + backoff.duration
 }
 
-// lagTrend observes a supplier whose batches are late. The zero value has seen none.
+// lagTrend observes a supplier whose batches are late, in periods of lagPeriod. The zero value has seen none.
 type lagTrend struct {
 	startTime instant
 	startGap  proof.Height
+	// periodCount counts the consecutive periods in which the gap has not closed.
+	periodCount int
 }
 
-// isLagPersistent reports whether the batches after height have been late for all of period, without the gap closing.
-func (m *Machine) isLagPersistent(trend *lagTrend, height proof.Height, period time.Duration) bool {
-	const maxTolerance = 32
+// updateLagTrend adds an observation of the batches after height, which are late from delay after their announcement.
+func (m *Machine) updateLagTrend(trend *lagTrend, height proof.Height, delay time.Duration) {
+	const maxTolerance = 16
 	announced, highest := m.findAnnouncementTime(height)
-	gap := highest - height
-	switch {
-	case gap == 0 || !m.hasElapsed(announced, lateDelay):
+	switch gap := highest - height; {
+	case gap == 0 || !m.hasElapsed(announced, delay):
 		*trend = lagTrend{}
-	case trend.startTime == 0:
-		*trend = lagTrend{m.now, gap}
-		m.hasPassed(m.now + period)
-	case m.hasPassed(trend.startTime + period):
-		isPersistent := gap >= trend.startGap-min(trend.startGap/4, maxTolerance)
-		*trend = lagTrend{m.now, gap}
-		return isPersistent
+		return
+	case !m.hasPassed(trend.startTime + lagPeriod):
+	case trend.startTime == 0 || gap < trend.startGap-min(trend.startGap/4, maxTolerance):
+		*trend = lagTrend{m.now, gap, 0}
+	default:
+		*trend = lagTrend{m.now, gap, trend.periodCount + 1}
 	}
-	return false
+	m.hasPassed(trend.startTime + lagPeriod)
 }

@@ -11,10 +11,10 @@ const (
 	maxStreamLag = 400 * time.Millisecond
 	// maxSubscriptionGap is the most missing batches with which a stream starts.
 	maxSubscriptionGap = 512
-	// streamLagPeriod is how long a stream may stay behind other sources without reducing its lag.
-	streamLagPeriod = time.Second
 	// raceTimeout and two round trips end a race whose challenger does not deliver.
 	raceTimeout = time.Second
+	// A source behind a longer queue than maxRaceQueueDelay starts no race, which would only lengthen that queue.
+	maxRaceQueueDelay = 200 * time.Millisecond
 	// The delay before a race for a late batch doubles up to maxHedgeDelay while the first stream wins them, as it does after
 	// a lost packet. It returns to lateDelay after hedgeResetDuration without such a race.
 	maxHedgeDelay      = 200 * time.Millisecond
@@ -65,7 +65,9 @@ func (m *Machine) updateStream() {
 		*stream = streamState{source: stream.race.challenger}
 	}
 	if stream.source == nil {
-		if m.findRangeSource(m.ledger.height+maxSubscriptionGap) != nil {
+		announced, _ := m.findAnnouncementTime(m.ledger.height)
+		if m.findRangeSource(m.ledger.height+maxSubscriptionGap) != nil ||
+			m.hasElapsed(announced, maxStreamLag+4*m.getLogRoundTrip()) && m.findRangeSource(m.ledger.height) != nil {
 			m.startPulling()
 			return
 		}
@@ -78,6 +80,7 @@ func (m *Machine) updateStream() {
 	announced := max(stream.source.status.announcements.findFirstAbove(m.ledger.height), stream.source.subscribeTime)
 	switch challenger := stream.race.challenger; {
 	case m.hasElapsed(announced, maxStreamLag+4*stream.source.roundTrip) && m.findRangeSource(m.ledger.height) != nil:
+		m.penalize(stream.source)
 		m.startPulling()
 	case challenger == nil:
 		m.startRace()
@@ -95,15 +98,22 @@ func (m *Machine) updateStream() {
 // startRace adds a second stream if there is a reason for one.
 func (m *Machine) startRace() {
 	stream := &m.stream
-	isLagPersistent := m.isLagPersistent(&stream.lag, m.ledger.height, streamLagPeriod)
+	m.updateLagTrend(&stream.lag, m.ledger.height, lateDelay)
+	if stream.lag.startTime > 0 {
+		m.probeSource(stream.source) // Its reply shows whether the source or the transfer is slow.
+	}
 	if next := m.findBestSource(m.isHedgeDue); next != nil {
 		stream.race = race{raceForLateBatch, next, m.now, m.ledger.height + 1}
-	} else if next = m.findBestSource(m.isAheadOfStream); next != nil && isLagPersistent {
-		stream.race = race{raceForLead, next, m.now, next.status.Height}
+	} else if next = m.findBestSource(m.isAheadOfStream); next != nil && stream.lag.periodCount > 0 {
+		stream.race, stream.lag = race{raceForLead, next, m.now, next.status.Height}, lagTrend{}
 	} else if next = m.findBestSource(isLogNode); next != nil && next != stream.source && m.isResponsive(next) && !m.isPenalized(next) &&
 		(stream.lag.startTime == 0 || !isLogNode(stream.source)) { // A second stream would slow one that is catching up.
 		stream.race = race{raceForPreference, next, m.now, 0}
 	} else {
+		return
+	}
+	if stream.race.challenger.queueDelay > maxRaceQueueDelay {
+		stream.endRace()
 		return
 	}
 	m.hasPassed(m.now + raceTimeout + 2*stream.race.challenger.roundTrip)
