@@ -24,12 +24,12 @@ func (m *Machine) updateConnections() {
 		m.logLinksEndTime = m.now + logLinkDuration
 	}
 	watched, leader := m.findWatchedSource(isStandby), m.findLeader()
-	isHeld := m.state == Pulling && !m.hasPassed(m.pull.hold.endTime)
 	for _, source := range m.sources {
 		m.setLinked(source, !isLogNode(source) || !m.hasPassed(m.logLinksEndTime))
 		m.setSubscribed(source, source == m.stream.source || source == m.stream.race.challenger ||
 			m.isFetching(source) && m.findOldestRequest(source) == nil)
-		isPulled := isHeld && isLogNode(source) && (m.prefersLeader || source != leader)
+		// Near the end of the log, a source gets requests only as soon as it announces new batches.
+		isPulled := m.state == Pulling && source.status.Height < m.ledger.height+maxSubscriptionGap && isLogNode(source) && (m.prefersLeader || source != leader)
 		m.setWatched(source, source == watched || isPulled)
 	}
 }

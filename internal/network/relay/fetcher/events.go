@@ -153,7 +153,7 @@ func (event PeersChanged) apply(m *Machine) {
 	previous := m.sources
 	m.self, m.prefersLeader, m.sources = event.Self, event.PrefersLeader, nil
 	for _, peer := range event.Peers {
-		next := &source{roundTrip: initialRoundTrip}
+		next := &source{roundTrip: initialRoundTrip, windowBytes: initialWindowBytes}
 		if index := slices.IndexFunc(previous, func(known *source) bool { return known.ID == peer.ID }); index >= 0 {
 			next, previous = previous[index], slices.Delete(previous, index, index+1)
 		}
@@ -211,7 +211,12 @@ func (event BytesReceived) apply(m *Machine) {
 }
 
 func (event GroupReceived) apply(m *Machine) {
-	m.updateSource(event.Source, func(source *source) { m.decideRace(source, event.LastHeight) })
+	m.updateSource(event.Source, func(source *source) {
+		if m.isFetching(source) && event.LastHeight >= m.ledger.getEarlierHeight(m.now) {
+			source.suspicion.endTime = min(source.suspicion.endTime, m.now) // Otherwise the party would keep two fetchers.
+		}
+		m.decideRace(source, event.LastHeight)
+	})
 }
 
 func (event RangeReceived) apply(m *Machine) {

@@ -7,7 +7,7 @@
 //  1. A node that is Following takes batches only from its siblings.
 //  2. A node that is Streaming has one stream besides those of fetching siblings, and two only during a race.
 //  3. A node that is Pulling or Draining has no such stream, and no two of its ranges overlap.
-//  4. It requests a range only if that fits into the window or starts at the ledger's height.
+//  4. It requests a range only if that fits into its source's window, is its only one, or starts at the ledger's height.
 //
 // No decision affects what the ledger accepts, so a false claim of a source costs only time.
 package fetcher

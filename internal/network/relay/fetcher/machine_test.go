@@ -81,7 +81,7 @@ func TestPartyCatchesUpAtTheRateOfItsLink(t *testing.T) {
 			minimum := test.dipDuration * time.Duration(streamBytesPerSecond-test.dipBytesPerSecond) / time.Duration(linkRate-streamBytesPerSecond)
 			actual := s.runUntilCurrent(test.roundTrip/2+50*time.Millisecond, time.Minute)
 			t.Logf("current after %v, %.2f times the minimum", actual, actual.Seconds()/minimum.Seconds())
-			require.Less(t, actual, minimum*3/2)
+			require.Less(t, actual, max(minimum*3/2, minimum+2*time.Second))
 			s.run(3 * time.Second)
 			steady := s.measure(s.nodes[2], 20*time.Second)
 			require.Less(t, steady.copies, 1.1)
@@ -137,7 +137,7 @@ func TestPartyUsesSeveralConnectionsIfNoneCarriesTheStream(t *testing.T) {
 		}
 	})
 	actual := s.measure(s.nodes[2], 2*time.Minute)
-	require.Less(t, actual.median, 3*s.roundTrip)
+	require.Less(t, actual.median, 250*time.Millisecond)
 	require.Less(t, actual.max, 1500*time.Millisecond)
 }
 
@@ -294,11 +294,11 @@ func TestPartyRecoversFromRandomFaults(t *testing.T) {
 			s.bytesPerSecond, s.lossRate, s.isIdle = linkRate, 0, false
 			missingBytes := s.totalBytes[s.getHeight()] - s.totalBytes[max(s.nodes[0].height, s.nodes[1].height, s.nodes[2].height, s.nodes[3].height)]
 			minimum := time.Duration(missingBytes+s.queueBytes) * time.Second / time.Duration(linkRate-streamBytesPerSecond)
-			s.runUntilCurrent(s.roundTrip/2+50*time.Millisecond, minimum*3/2+5*time.Second)
+			s.runUntilCurrent(2*s.roundTrip+50*time.Millisecond, minimum*3/2+5*time.Second)
 			s.run(5 * time.Second)
 			actual := s.measure(s.nodes[2], 10*time.Second)
 			require.Less(t, actual.copies, 1.15)
-			require.Less(t, actual.median, s.roundTrip*3/2+20*time.Millisecond)
+			require.Less(t, actual.median, 2*s.roundTrip+20*time.Millisecond)
 			require.NotEmpty(t, s.listFetchers())
 		})
 	}

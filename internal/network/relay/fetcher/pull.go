@@ -10,19 +10,19 @@ import (
 )
 
 const (
-	// The window limits the bytes in flight. It grows while replies take less than two round trips and targetDelay, and
-	// shrinks otherwise. So it fills the link, but a heartbeat waits behind no longer a queue than that.
+	// Each source has a window, which limits its bytes in flight. It grows while replies take less than two round trips and
+	// targetDelay, and shrinks otherwise. So the windows together fill the link, but a heartbeat waits behind no longer a queue.
 	targetDelay        = 100 * time.Millisecond
-	minWindowBytes     = 32 << 10
-	initialWindowBytes = 64 << 10
-	maxWindowBytes     = 8 << 20
-	// A range is meant to have a part of the window, so that a slow source holds back little.
-	rangesPerWindow   = 4
+	minWindowBytes     = 8 << 10
+	initialWindowBytes = 32 << 10
+	maxWindowBytes     = 4 << 20
+	// A range is meant to have a part of the window, so that the next request is sent before the source runs out.
+	rangesPerWindow   = 3
 	maxRangeBytes     = 128 << 10
 	initialBatchBytes = 4 << 10
 	// MaxRangeBatches is the most batches in a RequestRange, and MaxRangeCount the most ranges at a time.
 	MaxRangeBatches = 512
-	MaxRangeCount   = 128
+	MaxRangeCount   = 256
 	// maxBufferedBytes limits the received ranges that wait for a lower one.
 	maxBufferedBytes = 32 << 20
 
@@ -37,14 +37,13 @@ const (
 	// connection may be unable to carry the stream, as with heavy packet loss.
 	holdPeriod      = 5 * time.Second
 	minHoldDuration = 2 * time.Second
-	maxHoldDuration = 128 * time.Second
+	maxHoldDuration = 32 * time.Second
 )
 
 // pullState is the state of a node that is Pulling or Draining.
 type pullState struct {
 	// ranges ascends in height.
-	ranges      []heightRange
-	windowBytes int
+	ranges []heightRange
 	// batchBytes is the moving average of a batch's size as sent.
 	batchBytes int
 	// answeredTime is the latest instant at which a request to a source outside the party is known to have been answerable by
@@ -73,7 +72,9 @@ func (m *Machine) startPulling() {
 	if m.now-pull.drainTime < holdPeriod {
 		pull.hold.extend(m.now, minHoldDuration, maxHoldDuration)
 	}
-	pull.windowBytes = initialWindowBytes
+	for _, source := range m.sources {
+		source.windowBytes = initialWindowBytes
+	}
 }
 
 func (m *Machine) updateRanges() {
@@ -99,11 +100,11 @@ func (m *Machine) updateRanges() {
 }
 
 // updateWindow takes a reply of byteCount bytes that arrived duration after its request, and still counts as in flight.
-func (m *Machine) updateWindow(byteCount int, duration time.Duration) {
+func (m *Machine) updateWindow(sender *source, byteCount int, duration time.Duration) {
 	const maxGrowth, maxReduction = 2, 0.5
-	change := min(max((2*m.getLogRoundTrip()+targetDelay).Seconds()/max(duration, time.Millisecond).Seconds()-1, -maxReduction), maxGrowth)
-	if inFlight, _ := m.countRangeBytes(); change < 0 || inFlight >= m.pull.windowBytes/2 {
-		m.pull.windowBytes = min(max(m.pull.windowBytes+int(change*float64(byteCount)), minWindowBytes), maxWindowBytes)
+	change := min(max((2*sender.roundTrip+targetDelay).Seconds()/max(duration, time.Millisecond).Seconds()-1, -maxReduction), maxGrowth)
+	if change < 0 || m.countBytesInFlight(sender) >= sender.windowBytes/4 {
+		sender.windowBytes = min(max(sender.windowBytes+int(change*float64(byteCount)), minWindowBytes), maxWindowBytes)
 	}
 }
 
@@ -119,18 +120,26 @@ func (m *Machine) findGap() (afterHeight, limit proof.Height) {
 	return afterHeight, math.MaxUint64
 }
 
-func (m *Machine) countRangeBytes() (inFlight, buffered int) {
+func (m *Machine) countBytesInFlight(source *source) (byteCount int) {
 	for _, next := range m.pull.ranges {
-		if next.isReceived {
-			buffered += next.byteCount
-		} else {
-			inFlight += next.byteCount
+		if next.source == source && !next.isReceived {
+			byteCount += next.byteCount
 		}
 	}
-	return inFlight, buffered
+	return byteCount
 }
 
-// requestRanges fills the window, lowest heights first, and enters Draining if nothing is left to request.
+func (m *Machine) isBufferFull() bool {
+	byteCount := 0
+	for _, next := range m.pull.ranges {
+		if next.isReceived {
+			byteCount += next.byteCount
+		}
+	}
+	return byteCount >= maxBufferedBytes || len(m.pull.ranges) >= MaxRangeCount
+}
+
+// requestRanges fills the windows, lowest heights first, and enters Draining if nothing is left to request.
 func (m *Machine) requestRanges() {
 	pull := &m.pull
 	for {
@@ -146,12 +155,11 @@ func (m *Machine) requestRanges() {
 			pull.drainTime = m.now
 			return
 		}
-		batchCount := min(max(1, min(pull.windowBytes/rangesPerWindow, maxRangeBytes)/pull.batchBytes), MaxRangeBatches)
+		batchCount := min(max(1, min(source.windowBytes/rangesPerWindow, maxRangeBytes)/pull.batchBytes), MaxRangeBatches)
 		lastHeight := min(afterHeight+proof.Height(batchCount), limit, source.status.Height)
 		byteCount := int(lastHeight-afterHeight) * pull.batchBytes
-		inFlight, buffered := m.countRangeBytes()
-		isFull := inFlight+byteCount > pull.windowBytes || buffered >= maxBufferedBytes || len(pull.ranges) >= MaxRangeCount
-		if (isFull || m.isAwaitingIdlerSource(source, afterHeight)) && afterHeight > m.ledger.height {
+		inFlight := m.countBytesInFlight(source)
+		if afterHeight > m.ledger.height && (inFlight > 0 && inFlight+byteCount > source.windowBytes || m.isBufferFull()) {
 			return
 		}
 		index, _ := slices.BinarySearchFunc(pull.ranges, afterHeight, func(next heightRange, height proof.Height) int { return cmp.Compare(next.afterHeight, height) })
@@ -162,15 +170,6 @@ func (m *Machine) requestRanges() {
 		m.actions = append(m.actions, Action{RequestRange, source.ID, afterHeight, lastHeight, 2 * byteCount})
 		m.hasPassed(m.now + source.roundTrip + silenceTimeout)
 	}
-}
-
-// isAwaitingIdlerSource reports whether a watched source with fewer requests than first may be about to announce the batches
-// after afterHeight. Otherwise the one that announces first would get all requests for new batches.
-func (m *Machine) isAwaitingIdlerSource(first *source, afterHeight proof.Height) bool {
-	return isLogNode(first) && !m.hasElapsed(first.status.announcements.findFirstAbove(afterHeight), lateDelay/2) &&
-		m.findSource(func(other *source) bool {
-			return other.status.isWatched && m.countRequests(other) < m.countRequests(first)
-		}) != nil
 }
 
 func servesRanges(source *source) bool { return source.isConnected && !source.isPreviousRelease }
@@ -190,20 +189,11 @@ func (m *Machine) findRangeSource(afterHeight proof.Height) (best *source) {
 			cmp.Compare(max(m.now, best.suspicion.endTime), max(m.now, next.suspicion.endTime)),
 			compareBools(next.Kind == Sibling, best.Kind == Sibling),
 			compareBools(m.prefersLeader || next != leader, m.prefersLeader || best != leader),
-			cmp.Compare(m.countRequests(best), m.countRequests(next))) > 0 {
+			cmp.Compare(m.countBytesInFlight(best)*next.windowBytes, m.countBytesInFlight(next)*best.windowBytes)) > 0 {
 			best = next
 		}
 	}
 	return best
-}
-
-func (m *Machine) countRequests(source *source) (count int) {
-	for _, next := range m.pull.ranges {
-		if next.source == source && !next.isReceived {
-			count++
-		}
-	}
-	return count
 }
 
 // findOldestRequest returns the range that source must answer next, or nil.
@@ -242,7 +232,7 @@ func (m *Machine) recordRange(sender *source, reply RangeReceived) {
 	}
 	received := &pull.ranges[index]
 	duration := m.now - received.requestTime
-	m.updateWindow(reply.WireBytes, duration)
+	m.updateWindow(sender, reply.WireBytes, duration)
 	received.isReceived, received.lastHeight, received.byteCount = true, reply.LastHeight, reply.DecodedBytes
 	pull.batchBytes = max(1, (pull.batchBytes+reply.WireBytes/int(reply.LastHeight-reply.AfterHeight))/2)
 	for _, other := range m.sources {

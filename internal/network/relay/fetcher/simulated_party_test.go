@@ -324,7 +324,7 @@ func (s *simulation) step(node *host, events ...Event) {
 	}
 	for _, action := range actions {
 		if *isTraced {
-			s.t.Logf("%v node=%d %v lag=%v window=%d %+v", s.now, node.ID, node.machine.state, s.getLag(), node.machine.pull.windowBytes, action)
+			s.t.Logf("%v node=%d %v lag=%v %+v", s.now, node.ID, node.machine.state, s.getLag(), action)
 		}
 		s.performAction(node, action)
 	}
@@ -378,9 +378,15 @@ func (m *Machine) checkInvariants(actions []Action) error {
 			return fmt.Errorf("ranges %+v and %+v overlap", left, right)
 		}
 	}
-	inFlight, _ := m.countRangeBytes()
-	if inFlight > m.pull.windowBytes && slices.ContainsFunc(actions, func(action Action) bool { return action.Kind == RequestRange && action.AfterHeight > m.ledger.height }) {
-		return fmt.Errorf("%d bytes are in flight, the window is %d", inFlight, m.pull.windowBytes)
+	for _, action := range actions {
+		source := m.findSource(func(source *source) bool { return source.ID == action.Source })
+		if action.Kind != RequestRange || action.AfterHeight == m.ledger.height {
+			continue
+		}
+		// Later actions of the Step can only be further requests, and the one at the ledger's height comes first.
+		if inFlight := m.countBytesInFlight(source); inFlight > max(source.windowBytes, action.MaxBytes/2) {
+			return fmt.Errorf("%d bytes are in flight from source=%d, its window is %d", inFlight, source.ID, source.windowBytes)
+		}
 	}
 	if m.deadline <= m.now {
 		return fmt.Errorf("deadline=%v is not after now=%v", m.deadline, m.now)

@@ -34,6 +34,7 @@ type source struct {
 	// roundTrip follows lower samples at once, and higher ones slowly. queueDelay is by how much the last sample exceeded it.
 	roundTrip, queueDelay time.Duration
 	hasRoundTripSample    bool
+	windowBytes           int
 
 	// The remaining fields describe the data connection.
 	isConnected, isPreviousRelease, isSubscribed bool

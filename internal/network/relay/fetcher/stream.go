@@ -79,7 +79,8 @@ func (m *Machine) updateStream() {
 	m.setSubscribed(stream.source, true)
 	announced := max(stream.source.status.announcements.findFirstAbove(m.ledger.height), stream.source.subscribeTime)
 	switch challenger := stream.race.challenger; {
-	case m.hasElapsed(announced, maxStreamLag+4*stream.source.roundTrip) && m.findRangeSource(m.ledger.height) != nil:
+	// Ending a stream would waste the part that waits in a long queue of the link.
+	case m.hasElapsed(announced, maxStreamLag+4*stream.source.roundTrip) && stream.source.queueDelay < maxStreamLag && m.findRangeSource(m.ledger.height) != nil:
 		m.penalize(stream.source)
 		m.startPulling()
 	case challenger == nil:
