@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// heartbeatDueTimeout without a sibling's heartbeat that the ledger has reached links a node to the log.
+	// heartbeatDueTimeout without Confirmed links a node to the log.
 	heartbeatDueTimeout = 450 * time.Millisecond
 	// logLinkDuration is how long the links to the log outlast their reason.
 	logLinkDuration = 5 * time.Second
@@ -15,12 +15,9 @@ const (
 // updateConnections derives the links, subscriptions and watches from the state.
 func (m *Machine) updateConnections() {
 	party := &m.party
-	if party.pendingHeartbeat.time > 0 && party.pendingHeartbeat.height <= m.ledger.height {
-		party.currentTime, party.pendingHeartbeat = party.pendingHeartbeat.time, announcement{}
-	}
 	// The standby is the replica node that would take over. It hears from the log itself, and so notices a paused fetcher.
 	isStandby := m.state == Following && !m.self.IsVerifier && m.countPredecessors() == 0
-	if m.state != Following || isStandby || party.vacancyTime > 0 || m.hasPassed(party.currentTime+heartbeatDueTimeout) {
+	if m.state != Following || isStandby || party.vacancyTime > 0 || m.hasPassed(party.confirmationTime+heartbeatDueTimeout) {
 		m.logLinksEndTime = m.now + logLinkDuration
 	}
 	watched, leader := m.findWatchedSource(isStandby), m.findLeader()
@@ -29,7 +26,8 @@ func (m *Machine) updateConnections() {
 		m.setSubscribed(source, source == m.stream.source || source == m.stream.race.challenger ||
 			m.isFetching(source) && m.findOldestRequest(source) == nil)
 		// Near the end of the log, a source gets requests only as soon as it announces new batches.
-		isPulled := m.state == Pulling && source.status.Height < m.ledger.height+maxSubscriptionGap && isLogNode(source) && (m.prefersLeader || source != leader)
+		isPulled := m.state == Pulling && isLogNode(source) && (m.prefersLeader || source != leader) &&
+			(source.status.isWatched || source.status.Height <= m.ledger.height+maxSubscriptionGap/4)
 		m.setWatched(source, source == watched || isPulled)
 	}
 }

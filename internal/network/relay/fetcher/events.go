@@ -78,8 +78,10 @@ type Reported struct {
 type Heartbeat struct {
 	Source SourceID
 	Term   uint64
-	Height proof.Height
 }
+
+// Confirmed says that a sibling's heartbeat has shown the ledger to be current.
+type Confirmed struct{}
 
 // BytesReceived counts what a source's data connection has received since the last such event.
 type BytesReceived struct {
@@ -195,9 +197,6 @@ func (event Reported) apply(m *Machine) {
 func (event Heartbeat) apply(m *Machine) {
 	m.updateSource(event.Source, func(source *source) {
 		source.status.term, source.status.heartbeatTime = event.Term, m.now
-		if pending := &m.party.pendingHeartbeat; source.Kind == Sibling && pending.time == 0 {
-			*pending = announcement{event.Height, m.now}
-		}
 	})
 }
 
@@ -237,5 +236,7 @@ func (event LocalChange) apply(m *Machine) {
 		source.status.announcements.removeUpTo(event.LedgerHeight)
 	}
 }
+
+func (Confirmed) apply(m *Machine) { m.party.confirmationTime = m.now }
 
 func (Blocked) apply(*Machine) {}

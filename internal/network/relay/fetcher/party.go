@@ -30,9 +30,8 @@ type partyState struct {
 	// vacancyTime is since when no sibling has been a usable fetcher, or 0.
 	vacancyTime instant
 	rejections  backoff
-	// pendingHeartbeat is a sibling's heartbeat above the ledger. currentTime is the arrival of the last one that the ledger has reached.
-	pendingHeartbeat announcement
-	currentTime      instant
+	// confirmationTime is that of the last Confirmed.
+	confirmationTime instant
 }
 
 // GetProgress returns what the node reports to its siblings.
@@ -146,6 +145,8 @@ func (m *Machine) isTooSlow(fetcher *source) bool {
 		return true
 	} else if status.Height == m.ledger.height {
 		progressTime = max(progressTime, status.fetchTime)
+	} else if ownAnnouncement := status.announcements.findFirstAbove(m.ledger.height); ownAnnouncement != never {
+		progressTime = max(progressTime, ownAnnouncement)
 	}
 	// A takeover would discard the received part of a large batch.
 	isWithinBatch := m.now-status.heightTime > stallTimeout

@@ -66,6 +66,16 @@ type heightRange struct {
 	startBytes uint64
 }
 
+// HasRange reports whether a range starts at afterHeight. The caller discards the received ones for which it is false.
+func (m *Machine) HasRange(afterHeight proof.Height) bool {
+	_, found := m.findRangeIndex(afterHeight)
+	return found
+}
+
+func (m *Machine) findRangeIndex(afterHeight proof.Height) (index int, found bool) {
+	return slices.BinarySearchFunc(m.pull.ranges, afterHeight, func(next heightRange, height proof.Height) int { return cmp.Compare(next.afterHeight, height) })
+}
+
 func (m *Machine) startPulling() {
 	m.enterState(Pulling)
 	pull := &m.pull
@@ -162,7 +172,7 @@ func (m *Machine) requestRanges() {
 		if afterHeight > m.ledger.height && (inFlight > 0 && inFlight+byteCount > source.windowBytes || m.isBufferFull()) {
 			return
 		}
-		index, _ := slices.BinarySearchFunc(pull.ranges, afterHeight, func(next heightRange, height proof.Height) int { return cmp.Compare(next.afterHeight, height) })
+		index, _ := m.findRangeIndex(afterHeight)
 		pull.ranges = slices.Insert(pull.ranges, index, heightRange{
 			afterHeight: afterHeight, lastHeight: lastHeight, source: source, byteCount: byteCount, requestTime: m.now, startBytes: source.receivedBytes,
 		})
@@ -236,7 +246,7 @@ func (m *Machine) recordRange(sender *source, reply RangeReceived) {
 	received.isReceived, received.lastHeight, received.byteCount = true, reply.LastHeight, reply.DecodedBytes
 	pull.batchBytes = max(1, (pull.batchBytes+reply.WireBytes/int(reply.LastHeight-reply.AfterHeight))/2)
 	for _, other := range m.sources {
-		if request := m.findOldestRequest(other); request != nil && other != sender &&
+		if request := m.findOldestRequest(other); request != nil && other != sender && (other.Kind == Sibling || sender.Kind != Sibling) &&
 			m.now-request.requestTime > 2*duration+other.roundTrip+targetDelay && other.receivedBytes-request.startBytes < uint64(reply.WireBytes) {
 			m.abandonSource(other)
 		}

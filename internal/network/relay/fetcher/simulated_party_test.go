@@ -40,9 +40,9 @@ type host struct {
 	conditions
 	isPreviousRelease bool
 	height            proof.Height
-	// heartbeat is the newest one that it has published, at heartbeatTime.
-	heartbeat     Heartbeat
-	heartbeatTime time.Duration
+	// heartbeatHeight is that of the newest heartbeat that it has published, which the leader sent at heartbeatTime.
+	heartbeatHeight proof.Height
+	heartbeatTime   time.Duration
 
 	// The remaining fields apply to party nodes.
 	machine  *Machine
@@ -124,7 +124,7 @@ func (s *simulation) run(duration time.Duration, onTick ...func()) {
 			}
 		}
 		if leader := s.logs[len(s.logs)-1]; s.now%(200*time.Millisecond) == 0 && !leader.isPaused {
-			leader.heartbeat, leader.heartbeatTime = Heartbeat{Term: 1, Height: leader.height}, s.now
+			leader.heartbeatHeight, leader.heartbeatTime = leader.height, s.now
 		}
 		for _, node := range s.nodes {
 			s.runNode(node)
@@ -234,12 +234,18 @@ func (s *simulation) serveStatus(link *simulatedLink) {
 	switch {
 	case link.status.down == nil:
 	case server.heartbeatTime > link.sentHeartbeatTime:
-		heartbeat, heartbeatTime := server.heartbeat, server.heartbeatTime
-		heartbeat.Source, link.sentHeartbeatTime = server.ID, heartbeatTime
-		s.sendReport(link, false, heartbeat)
+		client, height, heartbeatTime := link.client, server.heartbeatHeight, server.heartbeatTime
+		link.sentHeartbeatTime = heartbeatTime
+		s.sendReport(link, false, Heartbeat{server.ID, 1})
 		link.status.down.send(1, func() {
-			if client := link.client; heartbeatTime > client.heartbeatTime && !client.isOverloaded {
-				client.heartbeat, client.heartbeatTime = heartbeat, heartbeatTime
+			const maxPendingCount = 10 // The batches of a current node follow within milliseconds.
+			if height > client.height+maxPendingCount {
+				return
+			} else if heartbeatTime > client.heartbeatTime && !client.isOverloaded {
+				client.heartbeatHeight, client.heartbeatTime = height, heartbeatTime
+			}
+			if server.Kind == Sibling {
+				s.step(client, Confirmed{})
 			}
 		})
 	case s.now-link.pollTime >= time.Second, progress.Claim != link.sentProgress.Claim, progress.IsOverloaded != link.sentProgress.IsOverloaded,
@@ -322,6 +328,7 @@ func (s *simulation) step(node *host, events ...Event) {
 	if err := node.machine.checkInvariants(actions); err != nil {
 		s.t.Fatalf("node %d at %v: %v", node.ID, s.now, err)
 	}
+	node.buffered = slices.DeleteFunc(node.buffered, func(held receivedRange) bool { return !node.machine.HasRange(held.AfterHeight) })
 	for _, action := range actions {
 		if *isTraced {
 			s.t.Logf("%v node=%d %v lag=%v %+v", s.now, node.ID, node.machine.state, s.getLag(), action)
