@@ -2,6 +2,7 @@ package dishonest
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"sync"
 	"time"
@@ -44,7 +45,11 @@ func (service *Service) copyBranch(source *ledger.Store, height proof.Height, te
 	if err != nil {
 		return nil, err
 	}
-	branch := &Branch{service: service, store: store, term: term, relay: relay.NewServer(relay.ServerConfig{Store: store, Logger: service.logger})}
+	keys := map[proof.NodeID]ed25519.PrivateKey{}
+	for _, identity := range service.identities {
+		keys[identity.Self.ID] = identity.PrivateKey
+	}
+	branch := &Branch{service: service, store: store, term: term, relay: relay.NewServer(relay.ServerConfig{Store: store, Logger: service.logger, SigningKeys: keys})}
 	branch.clients = ordering.NewClientServer(sequencer{branch})
 	if err := ordering.CopyBatches(context.Background(), store, source, height, func(proof.Height) {}); err != nil || height == 0 {
 		return branch, err

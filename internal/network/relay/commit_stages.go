@@ -12,10 +12,10 @@ func (server *Server) bufferPath(conn *transport.Conn, height proof.Height) {
 		return
 	}
 	stage := committrace.Relay
-	if server.isLogNode {
+	if server.config.IsLogNode {
 		stage = committrace.Send
 	}
-	if path := server.trace.EncodePath(height, stage); path != nil {
+	if path := server.config.Trace.EncodePath(height, stage); path != nil {
 		_ = conn.Buffer(framePath, path)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
@@ -13,7 +12,7 @@ import (
 
 // A node that was down may know none of the current log nodes, and none of its peers' current keys. Only the
 // batches that it lacks can tell it. So while it gets no heartbeats, it asks the other party nodes in turn for
-// batches, which it verifies as any others. It takes no heartbeats from them, because those are unsigned.
+// batches, which it verifies as any others. It takes no heartbeats from them.
 // It also asks them while its sources send heartbeats but no batches, as during an outage of the log's archive.
 const (
 	fallbackCheckInterval = 500 * time.Millisecond
@@ -66,28 +65,20 @@ func (subscriber *Subscriber) needsFallback(isStalled bool) bool {
 	return !subscriber.hasHeartbeats() || isStalled && !subscriber.IsFresh(subscriber.config.Store.Height())
 }
 
-// followFallbackSource takes batches from peer while needsFallback holds and the ledger grows.
+// followFallbackSource offers peer as a source while needsFallback holds and the ledger grows.
 func (subscriber *Subscriber) followFallbackSource(ctx context.Context, peer proof.Node, isStalled bool) {
 	config := subscriber.config
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	link := &link{subscriber: subscriber, peer: peer, isFallback: true, state: linkState{isSelected: true}}
-	running.Go(func() {
-		defer stop()
-		err := config.Endpoint.CallAnyKey(ctx, peer, ServiceName, link.runConnection)
-		config.Logger.Debug("connection to a fallback source ended", "peer", peer.Name, "error", err)
-	})
+	defer subscriber.sources.offerFallback(peer)()
 	for height, grownAt := config.Store.Height(), time.Now(); notify.Sleep(ctx, fallbackCheckInterval) == nil && subscriber.needsFallback(isStalled); {
 		if current := config.Store.Height(); current > height {
 			height, grownAt = current, time.Now()
 		}
 		timeout := fallbackStatusTimeout
-		if link.getState().checkpointHeight > height {
+		reportedHeight, hasEnded := subscriber.sources.inspectFallback(peer)
+		if reportedHeight > height {
 			timeout = receiveTimeout
 		}
-		if time.Since(grownAt) >= timeout {
+		if hasEnded || time.Since(grownAt) >= timeout {
 			return
 		}
 	}

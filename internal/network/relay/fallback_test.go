@@ -32,11 +32,9 @@ func TestNodeCatchesUpAfterAllItsPeersWereReplaced(t *testing.T) {
 		ledgertest.CommitBatch(t, verifier.store, change)
 		ledgertest.CommitBatch(t, newLogNode.store, change)
 	}
-	verifier.startHeartbeats()
 
 	late := network.startServer("party1-replica1").startSubscriber()
 	waitUntil(t, "the batches arrive from the verifier", func() bool { return late.store.CheckpointHeight() == verifier.store.Height() })
-	require.Zero(t, late.GetNewestConfirmation(), "an unauthenticated source cannot make the node fresh")
 	newLogNode.startHeartbeats()
 	waitUntil(t, "the node follows the new log node", func() bool { return late.isCurrentWith(newLogNode) })
 }
@@ -55,7 +53,7 @@ func TestFallbackSourceCannotServeABranchOfRetiredLogKeys(t *testing.T) {
 			require.NoError(t, err)
 			late.endpoint.SetMembership(membership)
 
-			late.followFallbackSource(t.Context(), verifier.self, false)
+			late.startSources().followFallbackSource(t.Context(), verifier.self, false)
 			require.Zero(t, late.store.Height())
 		})
 	}
@@ -66,19 +64,17 @@ func (node *testNode) serveOnlyHeartbeats() (stopHeartbeats context.CancelFunc) 
 	node.endpoint.Handle(ServiceName, func(ctx context.Context, conn *transport.Conn) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		polls := make(chan logPrefix, 1)
-		node.running.Go(func() { _ = node.server.answerPolls(ctx, conn, polls) })
-		return receiveRequests(ctx, conn, polls, make(chan *logPrefix, 1000))
+		received := requests{make(chan poll, 1), make(chan transfer, 100_000), make(chan bool, 1)}
+		node.running.Go(func() { _ = node.server.sendStatuses(ctx, conn, received) })
+		return node.server.receiveRequests(ctx, conn, received)
 	})
 	return node.startHeartbeats()
 }
 
 func TestNodeCatchesUpFromAVerifierIfTheLogSendsOnlyHeartbeats(t *testing.T) {
-	network := newTestNetwork(t)
-	for _, name := range []string{"party1-replica2", "party1-replica3"} {
-		require.NoError(t, network.listeners[name].Close())
-	}
-	verifier := network.startServer("party1-verifier")
+	network := newTestNetworkWithGenesis(t, prooftest.NewGenesis(2, 1, 1))
+	require.NoError(t, network.listeners["party1-verifier"].Close())
+	verifier := network.startServer("party2-verifier")
 	ledgertest.CommitBatch(t, verifier.store, nil, []byte("sealed"))
 	verifier.startHeartbeats()
 	logNode := network.startServerWithStore("log1", verifier.store)
@@ -91,8 +87,9 @@ func TestNodeCatchesUpFromAVerifierIfTheLogSendsOnlyHeartbeats(t *testing.T) {
 }
 
 func TestHeartbeatsOfAReplacedLogMajorityStartNoFallback(t *testing.T) {
-	network := newTestNetworkWithGenesis(t, prooftest.NewGenesis(1, 1, 3))
-	verifier, logNode := network.startServer("party1-verifier"), network.startServer("log1")
+	network := newTestNetworkWithGenesis(t, prooftest.NewGenesis(2, 1, 3))
+	require.NoError(t, network.listeners["party1-verifier"].Close())
+	verifier, logNode := network.startServer("party2-verifier"), network.startServer("log1")
 	for range 5 {
 		ledgertest.CommitBatch(t, verifier.store, nil, []byte("forged"))
 	}
@@ -103,10 +100,10 @@ func TestHeartbeatsOfAReplacedLogMajorityStartNoFallback(t *testing.T) {
 		ledgertest.CommitBatch(t, logNode.store, change)
 	}
 	ledgertest.CommitBatch(t, logNode.store, nil)
+	logNode.server.config.SigningKeys[102] = prooftest.DeriveKey("log4")
 	logNode.serveOnlyHeartbeats()
 
-	late := network.startServer("party1-replica1")
-	late.running.Go(func() { _ = late.maintainSources(late.ctx) })
+	late := network.startServer("party1-replica1").startSources()
 	waitUntil(t, "a heartbeat arrives", late.hasHeartbeats)
 	late.running.Go(func() { _ = late.followFallbackSources(late.ctx) })
 	require.Never(t, func() bool { return late.store.Height() > 0 }, 2*MaxStaleness, 10*time.Millisecond)

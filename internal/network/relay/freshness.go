@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/relay/fetcher"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -23,10 +24,16 @@ const (
 type Confirmation struct {
 	proof.LogHead
 	ConfirmedAt time.Time
+
+	// A signed heartbeat has its round at the leader, and its attestation at a party node.
+	round       *signingRound
+	attestation *attestation
+	// isFromSibling is set if a sibling has delivered it in time.
+	isFromSibling bool
 }
 
 // freshnessTracker turns heartbeats into freshness. A confirmation counts only once the local ledger
-// has its root, so a node that lags or follows another branch is not fresh.
+// has its root, so a node that lags or follows another branch is not fresh, and only with the signatures that the format requires.
 type freshnessTracker struct {
 	store *ledger.Store
 	// onMatch receives the confirmations that count.
@@ -34,6 +41,7 @@ type freshnessTracker struct {
 	changes notify.Signal
 
 	checkpoints checkpointObservations
+	challenger  challenger
 
 	// matched is immutable and ascends in both height and time.
 	matched atomic.Pointer[[]Confirmation]
@@ -71,8 +79,12 @@ func (tracker *freshnessTracker) matchPending() {
 		if confirmation.Height < tracker.store.PrunedHeight() {
 			return true
 		}
-		if root, err := tracker.store.RootAt(confirmation.Height); err == nil && root == confirmation.Root {
+		if root, err := tracker.store.RootAt(confirmation.Height); err != nil || root != confirmation.Root {
+			return true
+		}
+		if confirmation, isSupported := tracker.challenger.limitConfirmation(confirmation, tracker.store.Membership()); isSupported {
 			tracker.publishMatch(confirmation)
+			tracker.onMatch(confirmation)
 		}
 		return true
 	})
@@ -88,10 +100,13 @@ func (tracker *freshnessTracker) publishMatch(confirmation Confirmation) {
 	}
 	tracker.matched.Store(new(append(slices.Clip(matched[max(0, len(matched)-maxConfirmations):]), confirmation)))
 	tracker.changes.Broadcast()
-	tracker.onMatch(confirmation)
 }
 
-func (subscriber *Subscriber) forwardConfirmation(confirmation Confirmation) {
+// handleMatch passes confirmation on to the siblings.
+func (subscriber *Subscriber) handleMatch(confirmation Confirmation) {
+	if confirmation.isFromSibling && time.Since(confirmation.ConfirmedAt) <= maxHeartbeatAge {
+		subscriber.sources.step(fetcher.Confirmed{})
+	}
 	server, isOverloaded := subscriber.config.Server, subscriber.config.IsOverloaded
 	if server == nil || isOverloaded != nil && isOverloaded() {
 		return

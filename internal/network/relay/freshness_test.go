@@ -15,9 +15,10 @@ import (
 )
 
 func TestHeartbeatNeedsNoPrunedHistory(t *testing.T) {
-	requestCount := 0
+	requestCount, genesis := 0, prooftest.NewGenesis(1, 3, 1)
+	prooftest.SetFormatVersion(genesis, 3) // Its heartbeats need no signatures.
 	store, err := ledger.Open(ledger.Options{
-		FS: vfs.NewMem(), Directory: "/ledger", Genesis: prooftest.NewGenesis(1, 3, 1), SegmentBytes: 16 << 10, CacheBytes: 1, IsPrunable: true,
+		FS: vfs.NewMem(), Directory: "/ledger", Genesis: genesis, SegmentBytes: 16 << 10, CacheBytes: 1, IsPrunable: true,
 		History: func([]byte) ([]byte, error) {
 			requestCount++
 			return nil, errors.New("connection refused")
@@ -36,7 +37,7 @@ func TestHeartbeatNeedsNoPrunedHistory(t *testing.T) {
 	var matchedHeads []proof.LogHead
 	tracker := freshnessTracker{store: store, onMatch: func(matched Confirmation) { matchedHeads = append(matchedHeads, matched.LogHead) }}
 	for _, head := range heads {
-		tracker.addConfirmation(Confirmation{head, time.Unix(int64(head.Height), 0)})
+		tracker.addConfirmation(Confirmation{LogHead: head, ConfirmedAt: time.Unix(int64(head.Height), 0)})
 	}
 	require.Zero(t, requestCount)
 	require.Equal(t, heads[store.PrunedHeight()-1:], matchedHeads)

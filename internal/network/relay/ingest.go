@@ -45,7 +45,7 @@ func (pending *pendingBatches) takeGroup(commit []byte) (group []*proof.Batch) {
 }
 
 // ingestGroup verifies a group against its commit frame and appends the batches that are new.
-func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte, isFallback bool) error {
+func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte, needsCurrentKeys bool) error {
 	reader := canon.NewReader(commit)
 	lastHeight, checkpoint, coverHashes := proof.Height(reader.ReadUvarint()), proof.ReadCheckpoint(&reader), proof.ReadHashes(&reader)
 	if err := reader.Err(); err != nil {
@@ -83,7 +83,7 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte,
 	}
 	// Otherwise a source could serve a branch that log keys signed which this node knows to be retired.
 	expected := subscriber.getSuccessor()
-	if expected == nil && isFallback {
+	if expected == nil && needsCurrentKeys {
 		expected = endpoint.Membership()
 	}
 	if err := checkLogKeys(&checkpoint, history, expected); err != nil {
@@ -109,6 +109,9 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte,
 	if refused := batches[store.Height()-height:]; errors.Is(err, proof.ErrInvalid) && len(refused) > 0 {
 		subscriber.reportEvidence(proveBrokenChain(store, refused, coverHashes, history.ProveCheckpoint(checkpoint)))
 	}
+	if err == nil {
+		subscriber.recordCatchUp(&checkpoint, coverHashes, history)
+	}
 	subscriber.freshness.matchPending()
 	return err
 }
@@ -116,14 +119,7 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte,
 // proveBrokenChain returns evidence that the first of batches, although under checkpoint, does not
 // follow the last header of store. It returns nil if the defect is of no provable kind.
 func proveBrokenChain(store *ledger.Store, batches []*proof.Batch, coverHashes []proof.Hash, checkpoint proof.CheckpointProof) *proof.Evidence {
-	tree, frontier := extendedTree{store.Tree(), map[nodeKey]proof.Hash{}}, store.Frontier()
-	for _, batch := range batches {
-		frontier.AppendSubtree(0, batch.Header.Hash(), tree.addNode)
-	}
-	for level := range merkle.CoverRange(frontier.Size(), uint64(checkpoint.Height)) {
-		frontier.AppendSubtree(level, coverHashes[0], tree.addNode)
-		coverHashes = coverHashes[1:]
-	}
+	tree := extendTree(store, batches, coverHashes, checkpoint.Height)
 	previous := store.LastHeader()
 	previousPath, previousErr := merkle.ProveInclusion(tree, uint64(previous.Height)-1, uint64(checkpoint.Height))
 	nextPath, nextErr := merkle.ProveInclusion(tree, uint64(previous.Height), uint64(checkpoint.Height))
@@ -148,6 +144,19 @@ type nodeKey struct {
 type extendedTree struct {
 	stored merkle.NodeReader
 	added  map[nodeKey]proof.Hash
+}
+
+// extendTree returns the tree of store, followed by batches and then by the subtrees with coverHashes up to treeHeight.
+func extendTree(store *ledger.Store, batches []*proof.Batch, coverHashes []proof.Hash, treeHeight proof.Height) extendedTree {
+	tree, frontier := extendedTree{store.Tree(), map[nodeKey]proof.Hash{}}, store.Frontier()
+	for _, batch := range batches {
+		frontier.AppendSubtree(0, batch.Header.Hash(), tree.addNode)
+	}
+	for level := range merkle.CoverRange(frontier.Size(), uint64(treeHeight)) {
+		frontier.AppendSubtree(level, coverHashes[0], tree.addNode)
+		coverHashes = coverHashes[1:]
+	}
+	return tree
 }
 
 func (tree extendedTree) addNode(level uint8, index uint64, hash proof.Hash) {

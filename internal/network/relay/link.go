@@ -1,280 +1,176 @@
 package relay
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vinterhall/vinterdb/internal/base/notify"
-	"github.com/vinterhall/vinterdb/internal/network/committrace"
+	"github.com/vinterhall/vinterdb/internal/network/relay/fetcher"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
-// linkState is what the source selection knows about one possible source.
-type linkState struct {
-	isSelected, isSecondSource bool
-	backoff                    backoff
-
-	// The remaining fields describe the current connection.
-	checkpointHeight proof.Height
-	term             uint64
-	// heartbeatAt is the arrival of the last timely heartbeat, and healthySince that of the first one
-	// after a gap.
-	heartbeatAt  time.Time
-	healthySince time.Time
-	// currentAt is the arrival of the last status whose checkpoint was as new as the ledger.
-	currentAt time.Time
-	stream    streamCheck
-	// lateHeartbeatCount counts the consecutive heartbeats older than maxHeartbeatAge that no backlog of batches delayed.
-	lateHeartbeatCount int
-}
-
-func (state linkState) isHealthy(now time.Time) bool {
-	return !state.heartbeatAt.IsZero() && now.Sub(state.heartbeatAt) < heartbeatTimeout
-}
-
-// link is the redialed connection to one possible source.
+// link is a possible source. While the machine links it, it has a status connection and a data connection, so that no
+// heartbeat waits behind batches. sourceSet.mutex guards the fields after kind.
 type link struct {
-	subscriber       *Subscriber
-	peer             proof.Node
-	stop             context.CancelFunc
-	selectionChanges notify.Signal
-	// isFallback is set if the peer's heartbeats do not count; see fallback.go.
-	isFallback bool
-	// duplicateBytes counts toward maxDuplicateBytes. Only the goroutine of receiveFrames uses it.
-	duplicateBytes int
+	sources *sourceSet
+	id      fetcher.SourceID
+	peer    proof.Node
+	kind    fetcher.PeerKind
 
-	mutex sync.Mutex
-	state linkState
+	// stop is nil unless the source is linked.
+	stop context.CancelFunc
+	// status and data are nil unless that connection is open.
+	status, data   *connection
+	reportedHeight proof.Height
+	// hasEnded is set once the status connection of a fallback source has failed. It is not dialed again.
+	hasEnded bool
 }
 
-func (link *link) getState() linkState {
-	link.mutex.Lock()
-	defer link.mutex.Unlock()
-	return link.state
+// connection is one connection of a link.
+type connection struct {
+	*transport.Conn
+	// actions wait to be sent. Only a peer that has stopped reading lets the channel fill.
+	actions chan fetcher.Action
+	// reportedBytes is the part of ReceivedByteCount that the machine knows. requests are the unanswered RequestRange actions.
+	// sourceSet.mutex guards both.
+	reportedBytes uint64
+	requests      []fetcher.Action
 }
 
-func (link *link) updateState(update func(*linkState)) {
-	link.mutex.Lock()
-	previous := link.state
-	update(&link.state)
-	// One more heartbeat from a source that has a recent one cannot change the selection.
-	interval := link.state.heartbeatAt.Sub(previous.heartbeatAt)
-	isSteady := interval > 0 && interval < heartbeatDueTimeout && link.state.term == previous.term && !link.state.stream.isLagging()
-	link.mutex.Unlock()
-	if isSteady {
+func (conn *connection) isCurrentRelease() bool { return conn.Revision() >= transport.RevisionFormat4 }
+
+// takeReceivedBytes returns what the data connection has received since the previous call.
+func (link *link) takeReceivedBytes() uint64 {
+	if link.data == nil {
+		return 0
+	}
+	previous := link.data.reportedBytes
+	link.data.reportedBytes = link.data.ReceivedByteCount()
+	return link.data.reportedBytes - previous
+}
+
+// performAction does not block.
+func (link *link) performAction(action fetcher.Action) {
+	switch action.Kind {
+	case fetcher.Link:
+		link.startConnections()
+	case fetcher.Unlink:
+		link.stop()
+		link.stop, link.status, link.data = nil, nil, nil
+	case fetcher.ResetConnection:
+		link.data.Close()
+		link.data = nil
+	case fetcher.Watch, fetcher.Unwatch, fetcher.Probe:
+		link.status.enqueueAction(action)
+	case fetcher.RequestRange:
+		link.data.requests = append(link.data.requests, action)
+		fallthrough
+	default:
+		link.data.enqueueAction(action)
+	}
+}
+
+func (conn *connection) enqueueAction(action fetcher.Action) {
+	select {
+	case conn.actions <- action:
+	default:
+		conn.Close()
+	}
+}
+
+func (link *link) startConnections() {
+	sources, endpoint := link.sources, link.sources.subscriber.config.Endpoint
+	ctx, stop := context.WithCancel(sources.ctx)
+	link.stop = stop
+	if link.kind != fetcher.Fallback {
+		sources.running.Go(func() { endpoint.Maintain(ctx, link.peer, ServiceName, link.runStatusConnection) })
+		sources.running.Go(func() { endpoint.Maintain(ctx, link.peer, ServiceName, link.runDataConnection) })
 		return
 	}
-	select {
-	case link.subscriber.linkChanges <- struct{}{}:
-	default:
+	for _, handler := range []transport.Handler{link.runStatusConnection, link.runDataConnection} {
+		sources.running.Go(func() {
+			err := endpoint.CallAnyKey(ctx, link.peer, ServiceName, handler)
+			sources.subscriber.config.Logger.Debug("connection to a fallback source ended", "peer", link.peer.Name, "error", err)
+			sources.update(func() { link.hasEnded = true })
+		})
 	}
 }
 
-func (state linkState) isSubscribed() bool { return state.isSelected || state.isSecondSource }
-
-func (link *link) setSelected(isSelected, isSecondSource bool) {
-	if state := link.getState(); state.isSelected != isSelected || state.isSecondSource != isSecondSource {
-		link.updateState(func(state *linkState) { state.isSelected, state.isSecondSource = isSelected, isSecondSource })
-		link.selectionChanges.Broadcast()
-	}
-}
-
-func (link *link) runConnection(ctx context.Context, conn *transport.Conn) error {
-	defer link.updateState(func(state *linkState) {
-		*state = linkState{isSelected: state.isSelected, backoff: state.backoff}
-		if state.isSelected {
-			state.backoff.recordBrokenStream(time.Now())
+// runConnection keeps the new connection in slot, which is link.status or link.data, while receive runs. onChange runs
+// under the mutex, after the slot has been filled and after this call has cleared it.
+func (link *link) runConnection(ctx context.Context, opened *transport.Conn, slot **connection, onChange func(), receive func(context.Context, *connection) error) error {
+	conn := &connection{Conn: opened, actions: make(chan fetcher.Action, 2*fetcher.MaxRangeCount), reportedBytes: opened.ReceivedByteCount()}
+	link.sources.update(func() {
+		// Unlink ends ctx under the mutex, but the handler's context may learn that later.
+		if ctx.Err() == nil && link.stop != nil && *slot == nil {
+			*slot = conn
+			onChange()
+		} else {
+			conn.Close()
+		}
+	})
+	defer link.sources.update(func() {
+		if *slot == conn {
+			*slot = nil
+			onChange()
 		}
 	})
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	group.Go(func() error { return link.sendSubscriptions(ctx, conn) })
-	group.Go(func() error { return link.receiveFrames(ctx, conn) })
+	group.Go(func() error { return link.sendActions(ctx, conn, slot == &link.data) })
+	group.Go(func() error { return receive(ctx, conn) })
 	err := group.Wait()
+	link.logRefusal(err)
+	return err
+}
+
+func (link *link) logRefusal(err error) {
 	if errors.Is(err, proof.ErrInvalid) || errors.Is(err, canon.ErrMalformed) {
-		link.subscriber.config.Logger.Warn("refused data from a ledger source", "source", link.peer.Name, "error", err)
-	}
-	return err
-}
-
-func (link *link) sendSubscriptions(ctx context.Context, conn *transport.Conn) error {
-	store := link.subscriber.config.Store
-	for isSubscribed := false; ; {
-		changed := link.selectionChanges.Changed()
-		var err error
-		if isSelected := link.getState().isSubscribed(); isSelected && !isSubscribed {
-			prefix := logPrefix{height: store.Height()}
-			prefix.root, err = store.RootAt(prefix.height)
-			if err == nil {
-				isSubscribed, err = true, conn.Send(frameSubscribe, prefix.encode())
-			}
-		} else if !isSelected && isSubscribed {
-			isSubscribed, err = false, conn.Send(frameUnsubscribe)
-		}
-		if err != nil {
-			return err
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		link.sources.subscriber.config.Logger.Warn("refused data from a ledger source", "source", link.peer.Name, "error", err)
 	}
 }
 
-// sendPoll returns an instant before the poll was sent.
-func (link *link) sendPoll(conn *transport.Conn) (time.Time, error) {
-	var prefix logPrefix
-	if checkpoint := link.subscriber.config.Store.Checkpoint(); checkpoint != nil {
-		prefix = logPrefix{checkpoint.Height, checkpoint.Root}
+// sendActions also keeps an idle data connection open, with polls whose replies are ignored.
+func (link *link) sendActions(ctx context.Context, conn *connection, needsKeepAlives bool) (err error) {
+	var keepAlives <-chan time.Time
+	if needsKeepAlives {
+		ticker := time.NewTicker(keepAliveInterval)
+		defer ticker.Stop()
+		keepAlives = ticker.C
 	}
-	sentAt := time.Now()
-	return sentAt, conn.Send(framePoll, prefix.encode())
-}
-
-// frameBuffers are reused for each frame of a stream, because half of the batches that a node receives are copies.
-type frameBuffers struct{ received, decompressed []byte }
-
-func keepBuffer(buffer *[]byte, used []byte) {
-	if cap(used) <= maxEarlyBytes {
-		*buffer = used
-	}
-}
-
-func (link *link) receiveFrames(ctx context.Context, conn *transport.Conn) error {
-	var buffers frameBuffers
-	var pending pendingBatches
-	var delays committrace.Link
-	link.duplicateBytes = 0
-	pollSentAt, err := link.sendPoll(conn)
 	for err == nil {
-		var kind byte
-		var payload []byte
-		if kind, payload, err = conn.ReceiveInto(buffers.received, receiveTimeout); err != nil {
-			break
-		}
-		keepBuffer(&buffers.received, payload)
-		switch kind {
-		case frameBatch, frameCompressedBatch:
-			err = link.receiveBatch(&pending, &buffers, kind, payload)
-		case frameCommit:
-			if err = link.subscriber.recordContact(ctx); err == nil && link.subscriber.config.WaitForSpace != nil {
-				err = link.subscriber.config.WaitForSpace(ctx)
-			}
-			if err == nil {
-				err = link.subscriber.ingestGroup(pending.takeGroup(payload), bytes.Clone(payload), link.isFallback)
-			}
-		case framePath:
-			err = link.subscriber.receivePath(&delays, conn, payload)
-		case frameStatus:
-			if err = link.handleStatus(ctx, bytes.Clone(payload), pollSentAt); err == nil {
-				pollSentAt, err = link.sendPoll(conn)
-			}
-		case frameBranch:
-			err = link.handleBranch(payload)
-		default:
-			err = fmt.Errorf("unexpected relay frame kind=%d", kind)
+		select {
+		case action := <-conn.actions:
+			err = link.sendAction(conn, action)
+		case <-keepAlives:
+			err = conn.Send(framePoll, poll{prefix: unknownPrefix}.encode())
+		case <-ctx.Done():
+			err = ctx.Err()
 		}
 	}
 	return err
 }
 
-func (link *link) receiveBatch(pending *pendingBatches, buffers *frameBuffers, kind byte, payload []byte) error {
-	encoded, err := buffers.decompressFrame(kind, payload)
-	if err != nil {
-		return err
-	}
-	batch, err := link.subscriber.decodeReceivedBatch(encoded)
-	if err != nil {
-		return err
-	}
-	if batch.Header.Height > link.subscriber.config.Store.Height() {
-		link.duplicateBytes = 0
-	} else if link.isFallback || !link.getState().isSubscribed() {
-		// Only closing the connection discards its backlog, which competes with the source that is ahead.
-		if link.duplicateBytes += len(payload); link.duplicateBytes > maxDuplicateBytes {
-			return fmt.Errorf("an unselected source sent %d consecutive bytes of batches that the ledger has", link.duplicateBytes)
-		}
-	}
-	return pending.addBatch(batch)
-}
-
-func (link *link) handleStatus(ctx context.Context, payload []byte, pollSentAt time.Time) error {
-	reply, err := decodeStatus(payload)
-	if err != nil {
-		return err
-	}
-	subscriber, now := link.subscriber, time.Now()
-	membership := subscriber.config.Endpoint.Membership()
-	if reply.checkpoint == nil || reply.checkpoint.Epoch < membership.Epoch {
-		return nil
-	}
-	subscriber.checkForFork(peerCheckpoint{link.peer, reply.checkpoint})
-	subscriber.freshness.checkpoints.recordCheckpoints(membership, subscriber.config.Store.CheckpointHeight(), reply.checkpoint)
-	if link.isFallback {
-		reply.heartbeat = nil
-	}
-
-	confirmedAt := reply.computeConfirmedTime(pollSentAt, now)
-	if reply.heartbeat != nil {
-		if err := subscriber.recordContact(ctx); err != nil {
+func (link *link) sendAction(conn *connection, action fetcher.Action) (err error) {
+	switch store := link.sources.subscriber.config.Store; {
+	case action.Kind == fetcher.Subscribe:
+		prefix := logPrefix{height: store.Height()}
+		if prefix.root, err = store.RootAt(prefix.height); err != nil {
 			return err
 		}
-		// The ledger is behind a successor's checkpoint, whatever a log with the earlier keys claims.
-		if subscriber.getSuccessor() == nil && !subscriber.freshness.addConfirmation(Confirmation{*reply.heartbeat, confirmedAt}) {
-			reply.heartbeat = nil // The source becomes unhealthy, so the node selects another.
-		}
+		return conn.Send(frameSubscribe, prefix.encode())
+	case action.Kind == fetcher.Unsubscribe:
+		return conn.Send(frameUnsubscribe)
+	case !conn.isCurrentRelease():
+		return nil // The machine learns a source's release only from its data connection.
+	case action.Kind == fetcher.RequestRange:
+		return conn.Send(frameRange, rangeRequest{action.AfterHeight, action.LastHeight, uint64(action.MaxBytes)}.encode())
+	case action.Kind == fetcher.Probe:
+		return conn.Send(frameProbe)
 	}
-	link.updateState(func(state *linkState) {
-		state.checkpointHeight = reply.checkpoint.Height
-		if subscriber.isCurrent(reply.checkpoint.Height, now) {
-			state.currentAt = now
-		}
-		if reply.heartbeat == nil {
-			return
-		}
-		if now.Sub(confirmedAt) > maxHeartbeatAge {
-			if reply.checkpoint.Height <= subscriber.config.Store.Height() {
-				state.lateHeartbeatCount++
-			}
-			return
-		}
-		state.lateHeartbeatCount = 0
-		if !state.isHealthy(now) {
-			state.healthySince = now
-		}
-		state.stream = subscriber.checkStream(state.stream, reply.checkpoint.Height, now)
-		var age time.Duration
-		if state.heartbeatAt.IsZero() {
-			// A new connection gets the source's last heartbeat at once, even if that source has had none since.
-			age = min(max(0, -reply.confirmationDelay), heartbeatDueTimeout)
-		}
-		state.term, state.heartbeatAt = reply.heartbeat.Term, now.Add(-age)
-	})
-	// The transport routes the next connection around a slow link.
-	if count := link.getState().lateHeartbeatCount; count >= maxLateHeartbeatCount && link.peer.Role == proof.RoleLog {
-		return fmt.Errorf("%d consecutive heartbeats were older than %s", count, maxHeartbeatAge)
-	}
-	return nil
-}
-
-func (link *link) handleBranch(payload []byte) error {
-	reader := canon.NewReader(payload)
-	height := proof.Height(reader.ReadUvarint())
-	var branch proof.Branch
-	if err := json.Unmarshal(reader.ReadRaw(reader.Remaining()), &branch); err != nil {
-		return fmt.Errorf("%w: branch: %w", canon.ErrMalformed, err)
-	}
-	evidence, err := link.subscriber.config.Store.ProveFork(height, branch)
-	link.subscriber.reportEvidence(evidence)
-	return err
+	return conn.Send(frameWatch, canon.AppendBool(nil, action.Kind == fetcher.Watch))
 }

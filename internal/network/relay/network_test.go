@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"crypto/ed25519"
 	"log/slog"
 	"net"
 	"sync"
@@ -39,7 +40,7 @@ func newTestNetwork(t *testing.T) *testNetwork {
 func newTestNetworkWithGenesis(t *testing.T, genesis *proof.Genesis) *testNetwork {
 	t.Parallel()
 	network := &testNetwork{t, genesis, map[string]net.Listener{}, map[string]string{}}
-	for _, name := range []string{"log1", "log2", "log3", "party1-replica1", "party1-replica2", "party1-replica3", "party1-verifier"} {
+	for _, name := range []string{"log1", "log2", "log3", "party1-replica1", "party1-replica2", "party1-replica3", "party1-verifier", "party2-verifier"} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		t.Cleanup(func() { listener.Close() })
@@ -75,7 +76,14 @@ func (network *testNetwork) startServerWithStore(name string, store *ledger.Stor
 	var err error
 	node.endpoint, err = transport.NewEndpoint(transport.Options{PrivateKey: prooftest.DeriveKey(name), Membership: membership, PeerAddresses: network.addresses})
 	require.NoError(network.t, err)
-	node.server = NewServer(ServerConfig{Endpoint: node.endpoint, Store: node.store, Logger: slog.New(slog.DiscardHandler), IsLogNode: node.self.Role == proof.RoleLog})
+	// Every node can sign heartbeats for a majority, also as log2 after approveLogReplacement.
+	keys := map[proof.NodeID]ed25519.PrivateKey{99: prooftest.DeriveKey("log2")}
+	for _, logNode := range network.genesis.LogNodes {
+		keys[logNode.ID] = prooftest.DeriveKey(logNode.Name)
+	}
+	node.server = NewServer(ServerConfig{
+		Endpoint: node.endpoint, Store: node.store, Logger: slog.New(slog.DiscardHandler), IsLogNode: node.self.Role == proof.RoleLog, SigningKeys: keys,
+	})
 	node.ctx, node.cancel = context.WithCancel(network.t.Context())
 	node.running.Go(func() { _ = node.endpoint.Serve(node.ctx, node) })
 	network.t.Cleanup(node.stop)
@@ -95,6 +103,12 @@ func (node *testNode) startSubscriber() *testNode {
 	return node
 }
 
+// startSources is startSubscriber without the search for fallback sources and successors.
+func (node *testNode) startSources() *testNode {
+	node.running.Go(func() { _ = node.sources.run(node.ctx) })
+	return node
+}
+
 // startHeartbeats returns the function that stops them.
 func (node *testNode) startHeartbeats() context.CancelFunc {
 	ctx, cancel := context.WithCancel(node.ctx)
@@ -104,6 +118,11 @@ func (node *testNode) startHeartbeats() context.CancelFunc {
 		}
 	})
 	return cancel
+}
+
+func (node *testNode) getSourceName() string {
+	_, name := node.GetSource()
+	return name
 }
 
 func (node *testNode) isCurrentWith(source *testNode) bool {

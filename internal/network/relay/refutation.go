@@ -14,7 +14,7 @@ type checkpointObservation struct {
 	observedAt time.Time
 }
 
-// checkpointObservations checks heartbeats, which are unsigned, against signed checkpoints. It refutes no true heartbeat.
+// checkpointObservations checks heartbeats against checkpoints, which a lying majority or an unsigned heartbeat can contradict. It refutes no true heartbeat.
 type checkpointObservations struct {
 	mutex sync.Mutex
 	// quorumHash identifies the log keys and the epoch of entries. A checkpoint of retired keys refutes nothing.

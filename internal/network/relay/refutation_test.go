@@ -14,6 +14,7 @@ import (
 )
 
 // startWithLyingSource returns a node that follows log2, whose heartbeats claim a high term and stay at height 1.
+// A majority has signed them.
 func startWithLyingSource(t *testing.T) (leader, replica *testNode) {
 	network := newTestNetworkWithGenesis(t, prooftest.NewGenesis(1, 1, 3))
 	require.NoError(t, network.listeners["party1-verifier"].Close())
@@ -35,26 +36,26 @@ func TestHeartbeatBelowAKnownCheckpointMakesNoNodeFresh(t *testing.T) {
 	leader, replica := startWithLyingSource(t)
 	ledgertest.CommitBatch(t, leader.store, nil, []byte("second"))
 	waitUntil(t, "a replay at height 1 is stale", func() bool { return !replica.IsFresh(1) })
-	waitUntil(t, "the node follows the leader", func() bool { return replica.SourceName() == "log1" && replica.isCurrentWith(leader) })
+	waitUntil(t, "the node follows the leader", func() bool { return replica.isCurrentWith(leader) })
 }
 
 func TestOnlyACheckpointOfCurrentLogKeysRefutesAHeartbeat(t *testing.T) {
 	store := ledgertest.OpenStore(t, prooftest.NewGenesis(1, 3, 1))
 	commitLogReplacement(t, store)
 	retired, current, head := store.Membership().At(1), store.Membership().Latest(), store.Checkpoint().LogHead
-	confirmation := Confirmation{head, time.Now().Add(time.Hour)}
+	confirmation := Confirmation{LogHead: head, ConfirmedAt: time.Now().Add(time.Hour)}
 	head.Height += 1000
 	checkpoint := prooftest.SignCheckpoint(retired, head)
 
 	var observations checkpointObservations
 	observations.recordCheckpoints(retired, 0, &checkpoint)
 	require.True(t, observations.isRefuted(confirmation))
-	require.False(t, observations.isRefuted(Confirmation{confirmation.LogHead, time.Now().Add(-time.Hour)}))
+	require.False(t, observations.isRefuted(Confirmation{LogHead: confirmation.LogHead, ConfirmedAt: time.Now().Add(-time.Hour)}))
 	observations.recordCheckpoints(current, confirmation.Height, &checkpoint)
 	require.False(t, observations.isRefuted(confirmation))
 }
 
-func TestNodeThatReachesOnlyALyingSourceBecomesStale(t *testing.T) {
+func TestNodeThatReachesOnlyALyingMajorityBecomesStale(t *testing.T) {
 	leader, replica := startWithLyingSource(t)
 	leader.isOutboundBlocked.Store(true)
 	ledgertest.CommitBatch(t, leader.store, nil, []byte("second"))

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,7 +19,23 @@ import (
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
 
-func TestPartyTakesOneStreamAndSurvivesTheLossOfItsRelay(t *testing.T) {
+// waitForFetcher returns the only one of nodes that follows the log, once the others follow it and all are current.
+func waitForFetcher(t *testing.T, log *testNode, nodes ...*testNode) (fetching *testNode) {
+	t.Helper()
+	waitUntil(t, "one node fetches for all", func() bool {
+		index := slices.IndexFunc(nodes, func(node *testNode) bool { return node.getSourceName() == log.self.Name })
+		if index < 0 {
+			return false
+		}
+		fetching = nodes[index]
+		return !slices.ContainsFunc(nodes, func(node *testNode) bool {
+			return node != fetching && node.getSourceName() != fetching.self.Name || !node.isCurrentWith(log)
+		})
+	})
+	return fetching
+}
+
+func TestPartyTakesOneStreamAndSurvivesTheLossOfItsFetcher(t *testing.T) {
 	network := newTestNetwork(t)
 	log := network.startServer("log1")
 	log.startHeartbeats()
@@ -26,42 +43,54 @@ func TestPartyTakesOneStreamAndSurvivesTheLossOfItsRelay(t *testing.T) {
 	for _, node := range network.genesis.Parties[0].Nodes {
 		nodes = append(nodes, network.startServer(node.Name).startSubscriber())
 	}
-	requireRelay := func(relayIndex int) {
+	removeFetcher := func() *testNode {
 		ledgertest.CommitBatch(t, log.store, nil, []byte("trade"))
-		relay := nodes[relayIndex]
-		waitUntil(t, "only "+relay.self.Name+" follows the log", func() bool {
-			return relay.SourceName() == "log1" && !slices.ContainsFunc(nodes[relayIndex+1:], func(node *testNode) bool {
-				return node.SourceName() != relay.self.Name || !node.isCurrentWith(log)
-			})
-		})
+		fetching := waitForFetcher(t, log, nodes...)
+		nodes = slices.DeleteFunc(nodes, func(node *testNode) bool { return node == fetching })
+		return fetching
 	}
-	requireRelay(0)
-	nodes[0].stop()
-	requireRelay(1)
-	nodes[1].isOutboundBlocked.Store(true)
-	requireRelay(2)
-	nodes[1].isOutboundBlocked.Store(false)
-	requireRelay(1)
+	removeFetcher().stop()
+	silent := removeFetcher()
+	silent.isOutboundBlocked.Store(true)
+	next := removeFetcher()
+	silent.isOutboundBlocked.Store(false)
+	nodes = append(nodes, silent, next)
+	removeFetcher()
 }
 
-func TestSiblingLeavesARelayWhoseReplayLags(t *testing.T) {
+func TestSiblingTakesOverFromAFetcherWhoseReplayLags(t *testing.T) {
 	network := newTestNetwork(t)
-	log, relay := network.startServer("log1"), network.startServer("party1-replica1")
+	log, lagging := network.startServer("log1"), network.startServer("party1-replica1")
 	ledgertest.CommitBatch(t, log.store, nil)
 	log.startHeartbeats()
-	var appliedHeight atomic.Uint64
-	appliedHeight.Store(1)
-	relay.config.IsOverloaded = func() bool { return relay.IsReplayDelayed(proof.Height(appliedHeight.Load()), time.Second) }
-	relay.startSubscriber()
+	lagging.config.IsOverloaded = func() bool { return lagging.IsReplayDelayed(1, time.Second) }
+	waitForFetcher(t, log, lagging.startSubscriber())
 	sibling := network.startServer("party1-replica2").startSubscriber()
-	requireSource := func(expected *testNode) {
-		waitUntil(t, "the source is "+expected.self.Name, func() bool { return sibling.SourceName() == expected.self.Name && sibling.isCurrentWith(log) })
-	}
-	requireSource(relay)
+	waitForFetcher(t, log, lagging, sibling)
 	ledgertest.CommitBatch(t, log.store, nil)
-	requireSource(log)
-	appliedHeight.Store(2)
-	requireSource(relay)
+	waitUntil(t, "the lagging node follows its sibling", func() bool { return lagging.getSourceName() == sibling.self.Name && sibling.isCurrentWith(log) })
+}
+
+func TestNodeStopsFetchingWhileItsDiskIsFull(t *testing.T) {
+	network := newTestNetwork(t)
+	log, node := network.startServer("log1"), network.startServer("party1-replica1")
+	ledgertest.CommitBatch(t, log.store, nil)
+	log.startHeartbeats()
+	var isWaiting atomic.Bool
+	hasSpace := make(chan struct{})
+	node.config.WaitForSpace = func(ctx context.Context) error {
+		isWaiting.Store(true)
+		select {
+		case <-hasSpace:
+		case <-ctx.Done():
+		}
+		return ctx.Err()
+	}
+	node.startSubscriber()
+	waitUntil(t, "a group waits, and heartbeats arrive", func() bool { return isWaiting.Load() && node.hasHeartbeats() })
+	require.Zero(t, node.store.Height())
+	close(hasSpace)
+	waitForFetcher(t, log, node)
 }
 
 func TestCatchUpAcrossLogKeyChangeWithoutLeader(t *testing.T) {
@@ -220,13 +249,18 @@ func FuzzDecodeFrames(f *testing.F) {
 	subscriber, batches := newOfflineSubscriber(f)
 	f.Add(encodeCommit(f, subscriber, batches, 3))
 	f.Add(status{checkpoint: &proof.Checkpoint{}, heartbeat: &proof.LogHead{Height: 3}, confirmationDelay: -5}.encode())
-	f.Add(logPrefix{height: 1 << 40}.encode())
+	f.Add(status{details: &statusDetails{attestation: &attestation{challenge: make(challenge, nonceSize), signatures: make([]proof.NodeSignature, 2)}}}.encode())
+	f.Add(poll{logPrefix{height: 1 << 40}, make(challenge, 2*nonceSize)}.encode())
+	f.Add(rangeRequest{3, 7, 1000}.encode())
 	batches[2].Header.Term++
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if decoded, err := decodeStatus(payload); err == nil {
 			require.Equal(t, payload, decoded.encode())
 		}
-		if decoded, err := decodeLogPrefix(payload); err == nil {
+		if decoded, err := decodeRangeRequest(payload); err == nil {
+			require.Equal(t, payload, decoded.encode())
+		}
+		if decoded, err := decodePoll(payload); err == nil {
 			require.Equal(t, payload, decoded.encode())
 		}
 		require.Error(t, subscriber.ingestGroup(batches[:3], payload, false), "no checkpoint covers the edited batch")

@@ -2,16 +2,16 @@ package relay
 
 import (
 	"context"
-	"encoding/json"
+	"crypto/ed25519"
 	"fmt"
 	"log/slog"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/committrace"
+	"github.com/vinterhall/vinterdb/internal/network/relay/fetcher"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
@@ -27,24 +27,35 @@ type ServerConfig struct {
 	Trace    *committrace.Trace
 	// IsLogNode selects compression, which saves bandwidth between sites. A party node saves CPU time instead.
 	IsLogNode bool
+	// SigningKeys sign the heartbeats that the server publishes. A log node has its own, and RunSigning collects the others.
+	SigningKeys map[proof.NodeID]ed25519.PrivateKey
+	// GetLeader returns a log node's term and the leader of that term, or 0. Without it, SigningKeys must be a majority.
+	GetLeader func() (term uint64, leader proof.NodeID)
 }
 
 // Server streams a ledger. Each subscriber reads from the store at its own
 // rate, so a slow one delays nobody and no queue grows for it.
 type Server struct {
+	config           ServerConfig
 	store            *ledger.Store
 	logger           *slog.Logger
-	trace            *committrace.Trace
 	heartbeat        atomic.Pointer[Confirmation]
 	heartbeatChanges notify.Signal
+	challenges       challengeTable
+	signing          heartbeatSigning
 	early            earlyBatches
 	compressor       batchCompressor
-	isLogNode        bool
+
+	// The remaining fields apply to a party node. catchUp may be nil, or below the store's checkpoint.
+	sources        atomic.Pointer[sourceSet]
+	catchUp        atomic.Pointer[provenLog]
+	catchUpChanges notify.Signal
 }
 
 // NewServer returns a server that handles the relay service of config.Endpoint.
 func NewServer(config ServerConfig) *Server {
-	server := &Server{store: config.Store, logger: config.Logger, trace: config.Trace, isLogNode: config.IsLogNode}
+	server := &Server{config: config, store: config.Store, logger: config.Logger}
+	server.signing.rounds = make(chan *signingRound, 1)
 	if config.Endpoint != nil {
 		config.Endpoint.Handle(ServiceName, server.ServeConnection)
 		config.Endpoint.Handle(fetchServiceName, server.serveFetches)
@@ -53,68 +64,68 @@ func NewServer(config ServerConfig) *Server {
 	return server
 }
 
-// Heartbeat is a log leader's assertion that no checkpoint above Height existed at ConfirmedAt.
-type Heartbeat struct {
-	Term   uint64
-	Height proof.Height
-	// ConfirmedAt is a reading of time.Now from before the leader sent the messages that a quorum
-	// then acknowledged.
-	ConfirmedAt time.Time
-}
-
-// PublishHeartbeat sends heartbeat to all subscribers. The leader calls it every 200 ms, once it has
-// a checkpoint of its own term.
-func (server *Server) PublishHeartbeat(heartbeat Heartbeat) {
-	root, err := server.store.RootAt(heartbeat.Height)
-	if err != nil {
-		server.logger.Warn("publish heartbeat", "error", err)
-		return
-	}
-	epoch := server.store.Membership().At(heartbeat.Height).Epoch
-	server.publishConfirmation(Confirmation{proof.LogHead{Epoch: epoch, Term: heartbeat.Term, Height: heartbeat.Height, Root: root}, heartbeat.ConfirmedAt})
-}
-
-// GetHeartbeat returns the last heartbeat that the server published, or nil.
-func (server *Server) GetHeartbeat() *Confirmation { return server.heartbeat.Load() }
-
-func (server *Server) publishConfirmation(confirmation Confirmation) {
-	server.heartbeat.Store(&confirmation)
-	server.heartbeatChanges.Broadcast()
+// requests are what a subscriber has asked for on one connection.
+type requests struct {
+	polls     chan poll
+	transfers chan transfer
+	watches   chan bool
 }
 
 // ServeConnection serves one subscriber until ctx ends or the connection fails.
 func (server *Server) ServeConnection(ctx context.Context, conn *transport.Conn) error {
 	group, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	polls := make(chan logPrefix, 1)
-	subscriptions := make(chan *logPrefix, 1)
-	group.Go(func() error { return server.answerPolls(ctx, conn, polls) })
-	group.Go(func() error { return server.streamBatches(ctx, conn, subscriptions) })
-	group.Go(func() error { return receiveRequests(ctx, conn, polls, subscriptions) })
+	defer server.challenges.removeChallenge(conn)
+	received := requests{make(chan poll, 1), make(chan transfer, fetcher.MaxRangeCount), make(chan bool, 1)}
+	group.Go(func() error { return server.sendStatuses(ctx, conn, received) })
+	group.Go(func() error { return server.sendBatches(ctx, conn, received.transfers) })
+	group.Go(func() error { return server.receiveRequests(ctx, conn, received) })
 	return group.Wait()
 }
 
-func receiveRequests(ctx context.Context, conn *transport.Conn, polls chan<- logPrefix, subscriptions chan<- *logPrefix) error {
+func (server *Server) receiveRequests(ctx context.Context, conn *transport.Conn, received requests) error {
 	for {
 		kind, payload, err := conn.Receive(receiveTimeout)
-		if err != nil {
-			return err
-		}
-		prefix, err := decodeLogPrefix(payload)
-		switch {
-		case kind == frameUnsubscribe:
-			err = sendToChannel(ctx, subscriptions, nil)
-		case kind == frameSubscribe && err == nil:
-			err = sendToChannel(ctx, subscriptions, &prefix)
-		case kind == framePoll && err == nil:
-			err = sendToChannel(ctx, polls, prefix)
-		case err == nil:
-			err = fmt.Errorf("unexpected relay frame kind=%d", kind)
+		if err == nil {
+			err = server.handleRequest(ctx, conn, received, kind, payload)
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+func (server *Server) handleRequest(ctx context.Context, conn *transport.Conn, received requests, kind byte, payload []byte) error {
+	switch kind {
+	case framePoll, frameSubscribe:
+		decoded, err := decodePoll(payload)
+		if err != nil {
+			return err
+		} else if kind == frameSubscribe {
+			return sendToChannel(ctx, received.transfers, transfer{subscription: &decoded.prefix})
+		} else if decoded.challenge != nil {
+			server.challenges.setChallenge(conn, decoded.challenge)
+		}
+		return sendToChannel(ctx, received.polls, decoded)
+	case frameUnsubscribe:
+		return sendToChannel(ctx, received.transfers, transfer{})
+	case frameRange:
+		request, err := decodeRangeRequest(payload)
+		if err != nil {
+			return err
+		}
+		return sendToChannel(ctx, received.transfers, transfer{heights: &request})
+	case frameWatch:
+		reader := canon.NewReader(payload)
+		isWatched := reader.ReadBool()
+		if err := reader.Finish(); err != nil {
+			return err
+		}
+		return sendToChannel(ctx, received.watches, isWatched)
+	case frameProbe:
+		return conn.Send(frameProbeReply, appendProgress(nil, server.getProgress()))
+	}
+	return fmt.Errorf("unexpected relay frame kind=%d", kind)
 }
 
 func sendToChannel[T any](ctx context.Context, channel chan<- T, value T) error {
@@ -124,60 +135,4 @@ func sendToChannel[T any](ctx context.Context, channel chan<- T, value T) error 
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-}
-
-func (server *Server) answerPolls(ctx context.Context, conn *transport.Conn, polls <-chan logPrefix) error {
-	var sentHeartbeat *Confirmation
-	for {
-		var prefix logPrefix
-		select {
-		case prefix = <-polls:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		pollReceivedAt := time.Now()
-		// The subscriber may be the verifier that holds the pruned batches. Without heartbeats it turns to the log.
-		if prunedHeight := server.store.PrunedHeight(); prefix.height < prunedHeight {
-			return fmt.Errorf("the subscriber is at height=%d, and the heights up to %d are pruned", prefix.height, prunedHeight)
-		}
-		if err := server.sendBranchIfDifferent(conn, prefix); err != nil {
-			return err
-		}
-		if changed := server.heartbeatChanges.Changed(); server.heartbeat.Load() == sentHeartbeat {
-			select {
-			case <-changed:
-			case <-time.After(maxPollDuration):
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		reply := status{checkpoint: server.store.Checkpoint()}
-		if heartbeat := server.heartbeat.Load(); heartbeat != sentHeartbeat {
-			reply.heartbeat, reply.confirmationDelay = &heartbeat.LogHead, heartbeat.ConfirmedAt.Sub(pollReceivedAt)
-			sentHeartbeat = heartbeat
-		}
-		if err := conn.Send(frameStatus, reply.encode()); err != nil {
-			return err
-		}
-	}
-}
-
-// sendBranchIfDifferent gives a subscriber on another, shorter branch the means to prove the fork.
-func (server *Server) sendBranchIfDifferent(conn *transport.Conn, prefix logPrefix) error {
-	checkpoint := server.store.Checkpoint()
-	if checkpoint == nil || prefix.height == 0 || prefix.height > checkpoint.Height {
-		return nil
-	}
-	if root, err := server.store.RootAt(prefix.height); err != nil || root == prefix.root {
-		return err
-	}
-	branch, err := proof.ProveBranch(server.store.Tree(), server.store.Membership().ProveCheckpoint(*checkpoint), prefix.height)
-	if err != nil {
-		return err
-	}
-	encoded, err := json.Marshal(branch)
-	if err != nil {
-		return err
-	}
-	return conn.Send(frameBranch, canon.AppendUvarint(nil, prefix.height), encoded)
 }

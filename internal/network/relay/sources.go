@@ -1,172 +1,237 @@
 package relay
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/relay/fetcher"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 const (
-	// A source is healthy for heartbeatTimeout after it delivered a heartbeat at most maxHeartbeatAge
-	// old. A sibling forwards a heartbeat only once it has the batches, so a healthy source has them.
-	heartbeatTimeout = 700 * time.Millisecond
-	maxHeartbeatAge  = time.Second
-	// maxLateHeartbeatCount ends the connection to a log node.
-	maxLateHeartbeatCount = 3
-	// maxDuplicateBytes of consecutive batches that the ledger has end the connection to a deselected or fallback source.
-	maxDuplicateBytes = 64 << 10
-	// After heartbeatDueTimeout, the node already connects to the other sources and prefers one with a recent heartbeat.
-	heartbeatDueTimeout = 450 * time.Millisecond
-	// stableDuration is how long a sibling must be healthy to replace a source that works.
-	stableDuration = time.Second
+	// membershipCheckInterval bounds how long a node without any connection takes to notice a new membership.
+	membershipCheckInterval = 700 * time.Millisecond
+	// A node is blocked while accepting a group or a heartbeat has taken over minBlockedDuration.
+	minBlockedDuration = 10 * time.Millisecond
 )
 
-// listUpstreamSiblings returns the nodes of self's party that precede it: replicas by ID, then
-// verifiers. A node follows only those and the log, so streams form no cycle and the first healthy
-// node of a party is the only one that the log serves.
-func listUpstreamSiblings(membership *proof.Membership, self proof.Node) []proof.Node {
-	compareNodes := func(left, right proof.Node) int {
-		return cmp.Or(compareBools(left.Role == proof.RoleVerifier, right.Role == proof.RoleVerifier), cmp.Compare(left.ID, right.ID))
+// sourceSet runs a fetcher.Machine: it passes it the events of the links, and performs its actions.
+type sourceSet struct {
+	subscriber *Subscriber
+	// timer is that of run.
+	timer *time.Timer
+	// claimChanges fires when a part of the node's progress changes that its siblings must learn at once.
+	claimChanges notify.Signal
+	running      sync.WaitGroup
+
+	// mutex guards the remaining fields. It is never held across I/O.
+	mutex   sync.Mutex
+	machine *fetcher.Machine
+	// ctx is nil unless run is running.
+	ctx       context.Context
+	timerTime time.Time
+	// membership and fallbacks are what peers was built from. The values of fallbacks count the offers of a peer.
+	membership *proof.Membership
+	fallbacks  map[proof.Node]int
+	peers      []*link
+	lastID     fetcher.SourceID
+	// ranges are received, and wait for the ledger to reach them.
+	ranges []receivedRange
+	// busyCount goroutines are accepting a group or a heartbeat, and none has finished since busyTime.
+	busyCount int
+	busyTime  time.Time
+	state     fetcher.State
+	mainName  string
+	events    []fetcher.Event
+}
+
+func newSourceSet(subscriber *Subscriber) *sourceSet {
+	return &sourceSet{
+		subscriber: subscriber, timer: time.NewTimer(0), machine: fetcher.New(time.Now(), subscriber.config.Store.Height()), fallbacks: map[proof.Node]int{},
 	}
-	party, _ := membership.FindParty(self.Party)
-	siblings := slices.DeleteFunc(slices.Clone(party.Nodes), func(node proof.Node) bool { return compareNodes(node, self) >= 0 })
-	slices.SortFunc(siblings, compareNodes)
-	return siblings
 }
 
-// compareBools orders false before true.
-func compareBools(left, right bool) int {
-	switch {
-	case left == right:
-		return 0
-	case left:
-		return 1
-	}
-	return -1
-}
-
-// candidate is a link's state at one instant.
-type candidate struct {
-	linkState
-	peer proof.Node
-}
-
-func (candidate candidate) hasRecentFailure(now time.Time) bool {
-	return now.Before(candidate.backoff.end)
-}
-
-func (candidate candidate) hasRecentHeartbeat(now time.Time) bool {
-	return candidate.isHealthy(now) && now.Sub(candidate.heartbeatAt) < heartbeatDueTimeout
-}
-
-func (candidate candidate) isStableSibling(now time.Time) bool {
-	return candidate.peer.Role != proof.RoleLog && candidate.hasRecentHeartbeat(now) && !candidate.hasRecentFailure(now) &&
-		now.Sub(candidate.healthySince) >= stableDuration
-}
-
-// selectSource returns the best of candidates, and the first one among equals. Without any healthy
-// source it selects one that is ahead of ledgerHeight, so a node catches up while the log has no leader.
-func selectSource(candidates []candidate, ledgerHeight proof.Height, now time.Time) (best candidate, found bool) {
-	isUseful := func(source candidate) bool { return source.isHealthy(now) || source.checkpointHeight > ledgerHeight }
-	for _, next := range candidates {
-		if !isUseful(next) && !next.isSelected {
-			continue
-		}
-		order := cmp.Or(
-			compareBools(isUseful(next), isUseful(best)),
-			compareBools(!next.hasRecentFailure(now), !best.hasRecentFailure(now)),
-			compareBools(next.isHealthy(now), best.isHealthy(now)),
-			compareBools(next.hasRecentHeartbeat(now), best.hasRecentHeartbeat(now)),
-			compareBools(next.isStableSibling(now), best.isStableSibling(now)))
-		if order == 0 && !next.isStableSibling(now) {
-			order = cmp.Or(cmp.Compare(next.term, best.term), compareBools(next.isSelected, best.isSelected))
-		}
-		if !found || order > 0 {
-			best, found = next, true
-		}
-	}
-	return best, found
-}
-
-// maintainSources subscribes on the best link. It keeps links to all upstream siblings and log nodes
-// until a stable sibling is the source, and then only to the siblings that could replace it.
-func (subscriber *Subscriber) maintainSources(ctx context.Context) error {
-	config := subscriber.config
-	links := map[proof.Node]*link{}
-	var running sync.WaitGroup
-	defer running.Wait()
+// run keeps the links until ctx ends or the ledger activates an unsupported format.
+func (sources *sourceSet) run(ctx context.Context) error {
+	defer sources.running.Wait()
 	ctx, stopLinks := context.WithCancel(ctx)
 	defer stopLinks()
-	for timer := time.NewTimer(heartbeatTimeout); ; {
-		if err := proof.CheckVersion("the ledger", config.Store.Membership().Latest().FormatVersion); err != nil {
-			return fmt.Errorf("stopped after height=%d: %w", config.Store.Height(), err)
+	defer sources.update(func() { sources.ctx = nil })
+	sources.update(func() {
+		sources.ctx, sources.machine = ctx, fetcher.New(time.Now(), sources.subscriber.config.Store.Height())
+	})
+	for store := sources.subscriber.config.Store; ; {
+		if err := proof.CheckVersion("the ledger", store.Membership().Latest().FormatVersion); err != nil {
+			return fmt.Errorf("stopped after height=%d: %w", store.Height(), err)
 		}
-		membership, now := config.Endpoint.Membership(), time.Now()
-		siblings := listUpstreamSiblings(membership, config.Self)
-		peers := slices.Concat(siblings, membership.LogNodes)
-		var candidates []candidate
-		for _, peer := range peers {
-			if link := links[peer]; link != nil {
-				candidates = append(candidates, candidate{link.getState(), peer})
-			}
-		}
-		source, found := selectSource(candidates, config.Store.Height(), now)
-		if found && source.isStableSibling(now) {
-			// Standby links would double the idle cost, and a new one takes only a few round trips.
-			peers = siblings[:slices.Index(siblings, source.peer)+1]
-		}
-		delay := heartbeatTimeout
-		if source.hasRecentHeartbeat(now) {
-			delay = heartbeatDueTimeout
-		}
-		if source.isHealthy(now) {
-			delay -= now.Sub(source.heartbeatAt)
-		}
-		linked := map[proof.Node]candidate{}
-		for peer, link := range links {
-			linked[peer] = candidate{link.getState(), peer}
-		}
-		source = preferFollower(membership, config.Self.Party, source, findLeader(linked), links, now)
-		if source.peer.Name != subscriber.SourceName() {
-			subscriber.sourceName.Store(new(source.peer.Name))
-			config.Logger.Info("ledger source changed", "source", source.peer.Name, "height", config.Store.Height())
-			for _, link := range links {
-				link.resetStreamCheck()
-			}
-		}
-		var second proof.Node
-		// A second stream would only slow a catch-up.
-		if found && config.Self.Role == proof.RoleReplica && subscriber.IsFresh(config.Store.Height()) {
-			var secondPeers []proof.Node
-			second, secondPeers = selectSecondSource(membership, config.Self, source.peer, linked, now)
-			peers = slices.Concat(peers, secondPeers)
-		}
-		for peer, link := range links {
-			link.setSelected(peer == source.peer, peer == second)
-			if !slices.Contains(peers, peer) {
-				link.stop()
-				delete(links, peer)
-			}
-		}
-		for _, peer := range peers {
-			if links[peer] == nil {
-				linkContext, stop := context.WithCancel(ctx)
-				link := &link{subscriber: subscriber, peer: peer, stop: stop}
-				links[peer] = link
-				running.Go(func() { config.Endpoint.Maintain(linkContext, peer, ServiceName, link.runConnection) })
-			}
-		}
-		timer.Reset(delay)
 		select {
-		case <-subscriber.linkChanges:
-		case <-timer.C:
+		case <-sources.timer.C:
+			sources.update(func() { sources.timerTime = time.Time{} })
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
+}
+
+// step passes events to the machine.
+func (sources *sourceSet) step(events ...fetcher.Event) {
+	sources.update(func() { sources.addEvents(events...) })
+}
+
+// addEvents is for the argument of update.
+func (sources *sourceSet) addEvents(events ...fetcher.Event) {
+	sources.events = append(sources.events, events...)
+}
+
+// update runs change under the mutex, and then one Step with the events that it has added.
+func (sources *sourceSet) update(change func()) {
+	config := &sources.subscriber.config
+	isOverloaded := config.IsOverloaded != nil && config.IsOverloaded()
+	sources.mutex.Lock()
+	defer sources.mutex.Unlock()
+	sources.events = append(sources.events[:0], fetcher.LocalChange{LedgerHeight: config.Store.Height(), IsOverloaded: isOverloaded})
+	for _, link := range sources.peers {
+		if byteCount := link.takeReceivedBytes(); byteCount > 0 {
+			sources.addEvents(fetcher.BytesReceived{Source: link.id, ByteCount: byteCount})
+		}
+	}
+	now, minDelay := time.Now(), time.Duration(0)
+	if sources.busyCount > 0 && now.Sub(sources.busyTime) > minBlockedDuration {
+		sources.addEvents(fetcher.Blocked{})
+		minDelay = minBlockedDuration
+	}
+	if change(); sources.ctx == nil {
+		return
+	}
+	previousPeers := sources.peers
+	if membership := config.Endpoint.Membership(); membership != sources.membership {
+		sources.listPeers(membership)
+	}
+	previous := sources.machine.GetProgress()
+	for _, action := range sources.machine.Step(now, sources.events...) {
+		peers := sources.peers
+		if action.Kind == fetcher.Unlink {
+			peers = slices.Concat(peers, previousPeers)
+		}
+		findLink(peers, action.Source).performAction(action)
+	}
+	if current := sources.machine.GetProgress(); current.Claim != previous.Claim || current.IsOverloaded != previous.IsOverloaded {
+		sources.claimChanges.Broadcast()
+	}
+	sources.ranges = slices.DeleteFunc(sources.ranges, func(held receivedRange) bool { return !sources.machine.HasRange(held.afterHeight) })
+	sources.logSourceChange()
+	delay := min(max(sources.machine.Deadline().Sub(now), minDelay), membershipCheckInterval)
+	if sources.timerTime.IsZero() || now.Add(delay).Before(sources.timerTime) {
+		sources.timerTime = now.Add(delay)
+		sources.timer.Reset(delay)
+	}
+}
+
+func findLink(links []*link, id fetcher.SourceID) *link {
+	return links[slices.IndexFunc(links, func(link *link) bool { return link.id == id })]
+}
+
+// listPeers replaces peers, and adds the event that says so.
+func (sources *sourceSet) listPeers(membership *proof.Membership) {
+	self, previous := sources.subscriber.config.Self, sources.peers
+	sources.membership, sources.peers = membership, nil
+	event := fetcher.PeersChanged{PrefersLeader: len(membership.Parties) <= maxLeaderPartyCount}
+	addPeer := func(peer proof.Node, kind fetcher.PeerKind, rank int) {
+		index := slices.IndexFunc(previous, func(link *link) bool { return link.peer == peer && link.kind == kind })
+		if index >= 0 {
+			sources.peers = append(sources.peers, previous[index])
+		} else {
+			sources.lastID++
+			sources.peers = append(sources.peers, &link{sources: sources, id: sources.lastID, peer: peer, kind: kind})
+		}
+		event.Peers = append(event.Peers, fetcher.Peer{ID: sources.peers[len(sources.peers)-1].id, Kind: kind, Rank: rank, IsVerifier: peer.Role == proof.RoleVerifier})
+	}
+	event.Self.IsVerifier = self.Role == proof.RoleVerifier
+	for rank, sibling := range listPartyNodesByRank(membership, self.Party) {
+		if sibling.ID == self.ID {
+			event.Self.Rank = rank
+		} else {
+			addPeer(sibling, fetcher.Sibling, rank)
+		}
+	}
+	for _, logNode := range listLogNodesByPreference(membership, self.Party) {
+		addPeer(logNode, fetcher.LogNode, 0)
+	}
+	for _, peer := range slices.SortedFunc(maps.Keys(sources.fallbacks), compareRanks) {
+		addPeer(peer, fetcher.Fallback, 0)
+	}
+	sources.addEvents(event)
+}
+
+// offerFallback makes peer a source, whatever its key is, until withdraw is called.
+func (sources *sourceSet) offerFallback(peer proof.Node) (withdraw func()) {
+	sources.update(func() { sources.fallbacks[peer], sources.membership = sources.fallbacks[peer]+1, nil })
+	return func() {
+		sources.update(func() {
+			if sources.fallbacks[peer], sources.membership = sources.fallbacks[peer]-1, nil; sources.fallbacks[peer] == 0 {
+				delete(sources.fallbacks, peer)
+			}
+		})
+	}
+}
+
+// inspectFallback returns the height that the offered peer has reported, and whether a connection to it has ended.
+func (sources *sourceSet) inspectFallback(peer proof.Node) (height proof.Height, hasEnded bool) {
+	sources.mutex.Lock()
+	defer sources.mutex.Unlock()
+	for _, link := range sources.peers {
+		if link.peer == peer && link.kind == fetcher.Fallback {
+			return link.reportedHeight, link.hasEnded
+		}
+	}
+	return 0, false
+}
+
+// runBlocking runs accept, which may wait for the disk or for a survey. The machine blames no source for that time.
+func (sources *sourceSet) runBlocking(accept func() (result fetcher.Event)) {
+	sources.mutex.Lock()
+	if sources.busyCount++; sources.busyCount == 1 {
+		sources.busyTime = time.Now()
+	}
+	sources.mutex.Unlock()
+	result := accept()
+	sources.update(func() {
+		sources.busyCount, sources.busyTime = sources.busyCount-1, time.Now()
+		if result != nil {
+			sources.addEvents(result)
+		}
+	})
+}
+
+// logSourceChange omits the changes between the sources of ranges.
+func (sources *sourceSet) logSourceChange() {
+	state, name := sources.machine.State(), ""
+	if id, found := sources.machine.FindMainSource(); found {
+		name = findLink(sources.peers, id).peer.Name
+	}
+	if state == fetcher.Draining {
+		state = fetcher.Pulling
+	}
+	if config := &sources.subscriber.config; state != sources.state || name != sources.mainName && state != fetcher.Pulling {
+		config.Logger.Info("ledger source changed", "state", state.String(), "source", name, "height", config.Store.Height())
+	}
+	sources.state, sources.mainName = state, name
+}
+
+func (sources *sourceSet) getProgress() fetcher.Progress {
+	sources.mutex.Lock()
+	defer sources.mutex.Unlock()
+	return sources.machine.GetProgress()
+}
+
+// GetSource returns what the node does to get batches, and the name of its main source or "".
+func (subscriber *Subscriber) GetSource() (fetcher.State, string) {
+	subscriber.sources.mutex.Lock()
+	defer subscriber.sources.mutex.Unlock()
+	return subscriber.sources.state, subscriber.sources.mainName
 }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,14 +18,20 @@ import (
 // should not compete with those of the replica nodes.
 const verifierStreamDelay = 10 * time.Millisecond
 
-// stream is the server's side of one subscription.
+// transfer is a request for batches. It ends the connection's stream, and has at most one of its fields.
+type transfer struct {
+	subscription *logPrefix
+	heights      *rangeRequest
+}
+
+// stream is the server's side of one subscription or range.
 type stream struct {
 	*Server
 	conn  *transport.Conn
 	start logPrefix
-	// committedHeight is that of the last commit frame, and checkpoint the one in it. It is nil before the first.
+	// committedHeight is that of the last commit frame, and proven what that was built from. Its checkpoint is nil before the first.
 	committedHeight proof.Height
-	checkpoint      *proof.Checkpoint
+	proven          provenLog
 	// sentEarly describes the consecutive batches above committedHeight that the subscriber holds.
 	sentEarly []sentBatch
 }
@@ -34,19 +41,18 @@ type sentBatch struct {
 	size   int
 }
 
-func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, subscriptions <-chan *logPrefix) error {
+func (server *Server) sendBatches(ctx context.Context, conn *transport.Conn, transfers <-chan transfer) error {
 	var current *stream
 	isVerifier := conn.Peer().Role == proof.RoleVerifier
-	sendsEarly := conn.Revision() >= transport.RevisionEarlyBatches && !isVerifier
 	for {
-		var ledgerChanged, earlyBatchAdded <-chan struct{}
-		if current != nil && len(subscriptions) == 0 {
-			ledgerChanged = server.store.Changed()
-			if sendsEarly {
+		var ledgerChanged, catchUpChanged, earlyBatchAdded <-chan struct{}
+		if current != nil && len(transfers) == 0 {
+			ledgerChanged, catchUpChanged = server.store.Changed(), server.catchUpChanges.Changed()
+			if !isVerifier {
 				earlyBatchAdded = server.early.changes.Changed()
 			}
-			if checkpoint := current.selectCheckpoint(); checkpoint != nil {
-				isOnBranch, err := current.sendGroup(checkpoint)
+			if proven := current.selectProvenLog(); proven.checkpoint != nil {
+				isOnBranch, err := current.sendGroup(proven)
 				if err != nil {
 					return err
 				} else if !isOnBranch {
@@ -54,21 +60,25 @@ func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, s
 				}
 				continue
 			}
-			if sendsEarly && current.checkpoint != nil {
+			if !isVerifier && current.proven.checkpoint != nil {
 				if err := current.sendEarlyBatches(); err != nil {
 					return err
 				}
 			}
 		}
 		select {
-		case prefix := <-subscriptions:
-			current = nil
-			if prefix != nil {
-				current = &stream{Server: server, conn: conn, start: *prefix, committedHeight: prefix.height}
+		case next := <-transfers:
+			if current = nil; next.subscription != nil {
+				current = &stream{Server: server, conn: conn, start: *next.subscription, committedHeight: next.subscription.height}
+			} else if next.heights != nil {
+				if err := server.sendRange(conn, *next.heights); err != nil {
+					return err
+				}
 			}
 		case <-earlyBatchAdded:
+		case <-catchUpChanged:
 		case <-ledgerChanged:
-			if isVerifier && !server.isLogNode {
+			if isVerifier && !server.config.IsLogNode {
 				if err := notify.Sleep(ctx, verifierStreamDelay); err != nil {
 					return err
 				}
@@ -79,63 +89,90 @@ func (server *Server) streamBatches(ctx context.Context, conn *transport.Conn, s
 	}
 }
 
-// selectCheckpoint returns the checkpoint of the next group, or nil if no group is due.
-func (s *stream) selectCheckpoint() *proof.Checkpoint {
-	// A subscriber can use a checkpoint, for receipts and for its siblings, only once it has all the
-	// batches. So the stream finishes one before it takes the next, or a lagging one would get none.
-	if s.checkpoint != nil && s.committedHeight < s.checkpoint.Height {
-		return s.checkpoint
+// selectProvenLog returns what the next group is built from, without a checkpoint if no group is due.
+func (s *stream) selectProvenLog() provenLog {
+	// A subscriber of the previous release can use a checkpoint, for receipts and for its siblings, only once a group ends
+	// with it. So the stream finishes one before it takes the next.
+	previous := s.proven.checkpoint
+	if previous != nil && s.committedHeight < s.proven.height {
+		return s.proven
 	}
-	// The first group may be empty: the subscriber can have the batches without their checkpoint.
-	newest := s.store.Checkpoint()
-	if newest != nil && (newest.Height > s.committedHeight || newest.Height == s.committedHeight && s.checkpoint == nil) {
+	// A group may be empty: the subscriber can have the batches without their checkpoint.
+	newest := s.getProvenLog()
+	if newest.checkpoint != nil && (newest.height > s.committedHeight ||
+		newest.height == s.committedHeight && (previous == nil || newest.checkpoint.Height < previous.Height)) {
 		return newest
 	}
-	return nil
+	return provenLog{}
 }
 
-// sendGroup sends the next batches under checkpoint that the subscriber lacks, and their commit frame.
+// sendGroup sends the next batches of proven that the subscriber lacks, and their commit frame.
 // It sends nothing if the subscription starts on another branch.
-func (s *stream) sendGroup(checkpoint *proof.Checkpoint) (isOnBranch bool, _ error) {
-	height := s.committedHeight
-	if s.checkpoint == nil {
-		if root, err := s.store.RootAt(height); err != nil || root != s.start.root {
+func (s *stream) sendGroup(proven provenLog) (isOnBranch bool, _ error) {
+	if s.proven.checkpoint == nil {
+		if root, err := s.store.RootAt(s.committedHeight); err != nil || root != s.start.root {
 			return false, err
 		}
 	}
-	lastHeight := min(checkpoint.Height, height+maxGroupBatches)
+	s.proven = proven
+	if err := s.bufferBatches(min(proven.height, s.committedHeight+maxGroupBatches), sentGroupBytes, sentGroupBytes); err != nil {
+		return false, err
+	}
+	if s.committedHeight == proven.checkpoint.Height {
+		s.bufferPath(s.conn, s.committedHeight)
+	}
+	return true, s.sendCommit(frameCommit)
+}
+
+// sendRange leaves it to the subscriber to find out whether the range is on its branch.
+func (server *Server) sendRange(conn *transport.Conn, request rangeRequest) error {
+	s := &stream{Server: server, conn: conn, committedHeight: request.afterHeight, proven: server.getProvenLog()}
+	if request.lastHeight > s.proven.height {
+		return fmt.Errorf("a range ends at height=%d, and this node has %d", request.lastHeight, s.proven.height)
+	}
+	if err := s.bufferBatches(request.lastHeight, maxRangeDecodedBytes, int(min(max(request.maxBytes, 1), maxRangeDecodedBytes))); err != nil {
+		return err
+	}
+	return s.sendCommit(frameRangeEnd)
+}
+
+// bufferBatches advances committedHeight up to lastHeight. It stops after the batch that reaches one of the limits.
+func (s *stream) bufferBatches(lastHeight proof.Height, maxDecodedBytes, maxWireBytes int) error {
 	var formatVersion uint32
-	for byteCount := 0; height < lastHeight && byteCount < sentGroupBytes; height++ {
-		encoded, err := s.store.ReadEncodedBatch(height + 1)
+	for decodedBytes, wireBytes := 0, 0; s.committedHeight < lastHeight && decodedBytes < maxDecodedBytes && wireBytes < maxWireBytes; s.committedHeight++ {
+		encoded, err := s.store.ReadEncodedBatch(s.committedHeight + 1)
 		if err != nil {
-			return false, err
+			return err
 		}
 		// An outdated subscriber cannot decode a group with a newer version, and would never learn of the activation.
 		header := peekHeader(encoded)
-		if byteCount > 0 && header.FormatVersion != formatVersion {
+		if decodedBytes > 0 && header.FormatVersion != formatVersion {
 			break
 		}
-		formatVersion, byteCount = header.FormatVersion, byteCount+len(encoded)
+		formatVersion, decodedBytes = header.FormatVersion, decodedBytes+len(encoded)
 		if len(s.sentEarly) > 0 && s.sentEarly[0].header == header {
 			s.sentEarly = s.sentEarly[1:]
 			continue
 		}
 		s.sentEarly = nil
-		if err := s.bufferBatch(encoded); err != nil {
-			return false, err
+		kind, payload := s.encodeBatchFrame(encoded)
+		if err := s.conn.Buffer(kind, payload); err != nil {
+			return err
 		}
+		wireBytes += len(payload)
 	}
-	hashes, err := merkle.AppendCover(nil, s.store.Tree(), uint64(height), uint64(checkpoint.Height))
+	return nil
+}
+
+// sendCommit proves the batches up to committedHeight.
+func (s *stream) sendCommit(kind byte) error {
+	height, checkpoint, history := s.committedHeight, s.proven.checkpoint, s.proven.history
+	hashes, err := merkle.AppendCover(nil, s.proven.tree, uint64(height), uint64(checkpoint.Height))
 	if err != nil {
-		return false, err
+		return err
 	}
-	s.committedHeight, s.checkpoint = height, checkpoint
 	commit := proof.AppendHashes(checkpoint.Append(canon.AppendUvarint(make([]byte, 0, 512), height)), hashes)
-	history := s.store.Membership()
-	if height == checkpoint.Height {
-		s.bufferPath(s.conn, height)
-	}
-	return true, s.conn.Send(frameCommit, ledger.AppendChanges(commit, history, height, findLastLogKeyChange(history, height, checkpoint.Height)))
+	return s.conn.Send(kind, ledger.AppendChanges(commit, history, height, findLastLogKeyChange(history, height, checkpoint.Height)))
 }
 
 // findLastLogKeyChange returns the height of the last change that a checkpoint at checkpointHeight depends on, and at
@@ -163,7 +200,7 @@ func (s *stream) sendEarlyBatches() error {
 		if encoded == nil || byteCount > maxEarlyBytes {
 			break
 		}
-		if err := s.bufferBatch(encoded); err != nil {
+		if err := s.conn.Buffer(s.encodeBatchFrame(encoded)); err != nil {
 			return err
 		}
 		s.sentEarly = append(s.sentEarly, sentBatch{peekHeader(encoded), len(encoded)})
@@ -181,9 +218,9 @@ func (server *Server) findEarlyBatch(height proof.Height) []byte {
 	return encoded
 }
 
-func (s *stream) bufferBatch(encoded []byte) error {
-	if s.isLogNode && s.conn.Revision() >= transport.RevisionCompression {
-		return s.conn.Buffer(s.compressor.encodeFrame(encoded))
+func (server *Server) encodeBatchFrame(encoded []byte) (kind byte, payload []byte) {
+	if server.config.IsLogNode {
+		return server.compressor.encodeFrame(encoded)
 	}
-	return s.conn.Buffer(frameBatch, encoded)
+	return frameBatch, encoded
 }

@@ -39,11 +39,10 @@ type SubscriberConfig struct {
 	OnEvidence func(*proof.Evidence)
 	// CheckBranch, if not nil, receives the history up to a source's checkpoint. An error refuses the batches under it.
 	CheckBranch func(*proof.MembershipHistory) error
-	// WaitForSpace, if not nil, precedes each append to Store.
-	WaitForSpace func(context.Context) error
-	// IsOverloaded may be nil. While it returns true, Server forwards no heartbeats, so the siblings select
-	// another source.
+	// IsOverloaded may be nil. While it returns true, Server forwards no heartbeats, and a sibling fetches for the party.
 	IsOverloaded func() bool
+	// WaitForSpace, if not nil, precedes each append.
+	WaitForSpace func(context.Context) error
 	// OnEarlyBatch, if not nil, receives batches that no checkpoint may ever cover. It must not block, and is called concurrently.
 	OnEarlyBatch func(*proof.Batch)
 }
@@ -55,15 +54,15 @@ type Subscriber struct {
 	freshness      freshnessTracker
 	receivedHeight atomic.Uint64
 	unsyncedBytes  atomic.Int64
-	sourceName     atomic.Pointer[string]
-	// linkChanges wakes the source selection.
-	linkChanges chan struct{}
-	survey      successorSurvey
+	sources        *sourceSet
+	survey         successorSurvey
 	// prunedCheckpoints is the queue of comparePrunedCheckpoints.
 	prunedCheckpoints chan peerCheckpoint
 
-	// ingestMutex serializes the appends of all streams.
+	// ingestMutex serializes the appends of all sources, and guards upcoming.
 	ingestMutex sync.Mutex
+	// upcoming are checkpoints above the ledger, in ascending order.
+	upcoming []*proof.Checkpoint
 	// arrivals is indexed by height, modulo its length.
 	arrivals [1024]atomic.Pointer[arrival]
 }
@@ -76,9 +75,12 @@ type arrival struct {
 
 // NewSubscriber returns a subscriber, which is stale until Run has received a heartbeat.
 func NewSubscriber(config SubscriberConfig) *Subscriber {
-	subscriber := &Subscriber{config: config, linkChanges: make(chan struct{}, 1), prunedCheckpoints: make(chan peerCheckpoint, 1)}
+	subscriber := &Subscriber{config: config, prunedCheckpoints: make(chan peerCheckpoint, 1)}
 	subscriber.survey.results = make(chan struct{}, 1)
-	subscriber.freshness = freshnessTracker{store: config.Store, onMatch: subscriber.forwardConfirmation}
+	subscriber.freshness = freshnessTracker{store: config.Store, onMatch: subscriber.handleMatch}
+	if subscriber.sources = newSourceSet(subscriber); config.Server != nil {
+		config.Server.sources.Store(subscriber.sources)
+	}
 	return subscriber
 }
 
@@ -87,7 +89,7 @@ func (subscriber *Subscriber) Run(ctx context.Context) error {
 	subscriber.config.Endpoint.SetPartyMembership(subscriber.config.Store.Membership(), subscriber.config.Self.Party)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return subscriber.syncPeriodically(ctx) })
-	group.Go(func() error { return subscriber.maintainSources(ctx) })
+	group.Go(func() error { return subscriber.sources.run(ctx) })
 	group.Go(func() error { return subscriber.followFallbackSources(ctx) })
 	group.Go(func() error { return subscriber.followSuccessors(ctx) })
 	group.Go(func() error { return subscriber.comparePrunedCheckpoints(ctx) })
@@ -120,14 +122,6 @@ func (subscriber *Subscriber) IsReplayDelayed(appliedHeight proof.Height, maxDel
 
 func (subscriber *Subscriber) getArrivalSlot(height proof.Height) *atomic.Pointer[arrival] {
 	return &subscriber.arrivals[height%proof.Height(len(subscriber.arrivals))]
-}
-
-// SourceName returns the name of the node that streams batches to this one, or "".
-func (subscriber *Subscriber) SourceName() string {
-	if name := subscriber.sourceName.Load(); name != nil {
-		return *name
-	}
-	return ""
 }
 
 // syncPeriodically bounds what a power loss makes the node fetch again. An idle ledger costs no wake-up.

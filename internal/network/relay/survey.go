@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -61,8 +60,7 @@ func fetchCheckpoint(ctx context.Context, endpoint *transport.Endpoint, peer pro
 	var reply status
 	err := call(ctx, peer, ServiceName, func(_ context.Context, conn *transport.Conn) error {
 		hasExpectedKey = conn.Peer().PublicKey == peer.PublicKey
-		// No server has pruned this height, or compares its root.
-		if err := conn.Send(framePoll, logPrefix{height: math.MaxUint64}.encode()); err != nil {
+		if err := conn.Send(framePoll, poll{prefix: unknownPrefix}.encode()); err != nil {
 			return err
 		}
 		kind, payload, err := conn.Receive(surveyTimeout)

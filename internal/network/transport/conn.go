@@ -65,6 +65,14 @@ func newConn(session *tls.Conn) *Conn {
 // Peer returns the node whose key the other side proved in the TLS handshake.
 func (conn *Conn) Peer() proof.Node { return conn.peer }
 
+// ReceivedByteCount returns the bytes that Receive has read from the socket, also those of an incomplete frame.
+func (conn *Conn) ReceivedByteCount() uint64 {
+	if tunneled, isTunneled := conn.socket.(tunnelSocket); isTunneled {
+		return tunneled.outer.ReceivedByteCount()
+	}
+	return conn.socket.(*countingSocket).receivedBytes.Load()
+}
+
 // Send writes one frame, whose payload is the concatenation of parts, and flushes.
 func (conn *Conn) Send(kind byte, parts ...[]byte) error {
 	if conn.writeMutex.LockContext(conn.lifetime) != nil {

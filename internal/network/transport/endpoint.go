@@ -220,7 +220,7 @@ func (endpoint *Endpoint) Serve(ctx context.Context, listener net.Listener) erro
 		handlers.Go(func() {
 			var handler Handler
 			var releaseSession func()
-			conn, err := endpoint.establish(ctx, endpoint.startTLSServer(countingSocket{socket, endpoint}), false, func(conn *Conn) (err error) {
+			conn, err := endpoint.establish(ctx, endpoint.startTLSServer(&countingSocket{Conn: socket, endpoint: endpoint}), false, func(conn *Conn) (err error) {
 				if conn.isOpen {
 					if releaseSession, err = endpoint.openSessions.admitSession(conn); err != nil {
 						return errors.Join(err, conn.Send(handshakeKind, []byte(err.Error())))
@@ -306,7 +306,7 @@ func (endpoint *Endpoint) connectSocket(ctx context.Context, peer proof.Node) (n
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", peer.Name, err)
 	}
-	return countingSocket{socket, endpoint}, nil
+	return &countingSocket{Conn: socket, endpoint: endpoint}, nil
 }
 
 func (endpoint *Endpoint) dialDirectly(ctx context.Context, peer proof.Node, service string, mode dialMode) (*Conn, error) {
@@ -436,16 +436,18 @@ func (endpoint *Endpoint) register(conn *Conn, state tls.ConnectionState) (err e
 
 type countingSocket struct {
 	net.Conn
-	endpoint *Endpoint
+	endpoint      *Endpoint
+	receivedBytes atomic.Uint64
 }
 
-func (socket countingSocket) Read(buffer []byte) (int, error) {
+func (socket *countingSocket) Read(buffer []byte) (int, error) {
 	byteCount, err := socket.Conn.Read(buffer)
 	socket.endpoint.receivedBytes.Add(uint64(byteCount))
+	socket.receivedBytes.Add(uint64(byteCount))
 	return byteCount, err
 }
 
-func (socket countingSocket) Write(buffer []byte) (int, error) {
+func (socket *countingSocket) Write(buffer []byte) (int, error) {
 	byteCount, err := socket.Conn.Write(buffer)
 	socket.endpoint.sentBytes.Add(uint64(byteCount))
 	return byteCount, err

@@ -5,6 +5,7 @@ package ordering
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
@@ -81,9 +82,12 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	service := &logNode{
 		runtime: runtime, store: store, marks: marks, startTime: time.Now(),
 		stages: tracedLog{Log: store, trace: runtime.CommitTrace, uploadLinks: map[proof.NodeID]*committrace.Link{}},
-		relay:  relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: store, Logger: runtime.Logger, Trace: runtime.CommitTrace, IsLogNode: true}),
 		timer:  time.NewTimer(0), syncRequests: make(chan syncRequest, 1), failures: make(chan error, 1),
 	}
+	service.relay = relay.NewServer(relay.ServerConfig{
+		Endpoint: runtime.Endpoint, Store: store, Logger: runtime.Logger, Trace: runtime.CommitTrace, IsLogNode: true,
+		SigningKeys: map[proof.NodeID]ed25519.PrivateKey{runtime.Self.ID: runtime.PrivateKey}, GetLeader: service.getLeader,
+	})
 	if err = service.serve(ctx); errors.Is(err, consensus.ErrInconsistent) {
 		return errors.Join(fmt.Errorf("%w; if a restart fails again, move data_dir aside and start with an empty one", err), marks.discard())
 	}
@@ -120,6 +124,7 @@ func (service *logNode) serve(ctx context.Context) error {
 	service.runtime.Endpoint.Handle(logclient.Service, NewClientServer(slotSequencer{service, leases}).Serve)
 
 	group.Go(func() error { return service.runTimer(workContext) })
+	group.Go(func() error { return service.relay.RunSigning(workContext) })
 	group.Go(func() error { return service.runAgreement(workContext) })
 	group.Go(func() error { return service.runSuccessorSurveys(workContext) })
 	group.Go(func() error { return service.runSyncs(workContext) })
@@ -238,6 +243,11 @@ func (service *logNode) ReadMonotonicClock() time.Duration { return time.Since(s
 
 func (service *logNode) ReadWallClock() proof.Timestamp {
 	return proof.NewTimestamp(service.runtime.Now())
+}
+
+func (service *logNode) getLeader() (term uint64, leader proof.NodeID) {
+	status := service.status.Load()
+	return status.Term, status.Leader
 }
 
 func (service *logNode) PublishHeartbeat(heartbeat consensus.Heartbeat) {

@@ -2,6 +2,7 @@ package verifier
 
 import (
 	"context"
+	"crypto/ed25519"
 	"slices"
 	"testing"
 	"time"
@@ -29,7 +30,9 @@ func TestIdleRollbackOfTheVerifierKeyRaisesWithheld(t *testing.T) {
 	startLog := func(store *ledger.Store) partynodetest.Node {
 		return network.StartNode("log1", proof.RoleLog, vfs.NewMem(), func(ctx context.Context, runtime *node.Runtime) error {
 			runtime.Endpoint.SetMembership(store.Membership().Latest())
-			server := relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: store, Logger: runtime.Logger})
+			server := relay.NewServer(relay.ServerConfig{
+				Endpoint: runtime.Endpoint, Store: store, Logger: runtime.Logger, SigningKeys: map[proof.NodeID]ed25519.PrivateKey{runtime.Self.ID: runtime.PrivateKey},
+			})
 			integrity.ServeLogComparisons(runtime, store, server)
 			for notify.Sleep(ctx, 50*time.Millisecond) == nil {
 				server.PublishHeartbeat(relay.Heartbeat{Term: 1, ConfirmedAt: time.Now(), Height: store.CheckpointHeight()})

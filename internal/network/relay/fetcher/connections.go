@@ -21,14 +21,17 @@ func (m *Machine) updateConnections() {
 		m.logLinksEndTime = m.now + logLinkDuration
 	}
 	watched, leader := m.findWatchedSource(isStandby), m.findLeader()
+	firstGap, _ := m.findGap()
 	for _, source := range m.sources {
 		m.setLinked(source, !isLogNode(source) || !m.hasPassed(m.logLinksEndTime))
 		m.setSubscribed(source, source == m.stream.source || source == m.stream.race.challenger ||
 			m.isFetching(source) && m.findOldestRequest(source) == nil)
-		// Near the end of the log, a source gets requests only as soon as it announces new batches.
-		isPulled := m.state == Pulling && isLogNode(source) && (m.prefersLeader || source != leader) &&
-			(source.status.isWatched || source.status.Height <= m.ledger.height+maxSubscriptionGap/4)
-		m.setWatched(source, source == watched || isPulled)
+		// A source gets requests only for the batches that it has announced.
+		isPulled := m.state == Pulling && isLogNode(source) && (m.prefersLeader || source != leader)
+		isWatched := source == watched || isPulled && !m.hasPassed(m.pull.hold.endTime)
+		if m.setWatched(source, isWatched); isPulled && !isWatched && source.status.Height <= firstGap {
+			m.probeSource(source)
+		}
 	}
 }
 

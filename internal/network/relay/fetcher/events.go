@@ -157,7 +157,8 @@ func (event PeersChanged) apply(m *Machine) {
 	for _, peer := range event.Peers {
 		next := &source{roundTrip: initialRoundTrip, windowBytes: initialWindowBytes}
 		if index := slices.IndexFunc(previous, func(known *source) bool { return known.ID == peer.ID }); index >= 0 {
-			next, previous = previous[index], slices.Delete(previous, index, index+1)
+			next = previous[index]
+			previous = slices.Delete(previous, index, index+1)
 		}
 		next.Peer, m.sources = peer, append(m.sources, next)
 	}

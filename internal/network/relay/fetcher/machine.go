@@ -120,7 +120,7 @@ func (m *Machine) FindMainSource() (_ SourceID, found bool) {
 	} else if len(m.pull.ranges) > 0 {
 		main = m.pull.ranges[0].source
 	}
-	if main == nil {
+	if main == nil || !main.isLinked {
 		return 0, false
 	}
 	return main.ID, true

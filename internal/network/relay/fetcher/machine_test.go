@@ -81,7 +81,7 @@ func TestPartyCatchesUpAtTheRateOfItsLink(t *testing.T) {
 			minimum := test.dipDuration * time.Duration(streamBytesPerSecond-test.dipBytesPerSecond) / time.Duration(linkRate-streamBytesPerSecond)
 			actual := s.runUntilCurrent(test.roundTrip/2+50*time.Millisecond, time.Minute)
 			t.Logf("current after %v, %.2f times the minimum", actual, actual.Seconds()/minimum.Seconds())
-			require.Less(t, actual, max(minimum*3/2, minimum+2*time.Second))
+			require.Less(t, actual, max(minimum*3/2, minimum+2500*time.Millisecond), "the change to pulling wastes a fixed number of bytes")
 			s.run(3 * time.Second)
 			steady := s.measure(s.nodes[2], 20*time.Second)
 			require.Less(t, steady.copies, 1.1)
@@ -302,4 +302,13 @@ func TestPartyRecoversFromRandomFaults(t *testing.T) {
 			require.NotEmpty(t, s.listFetchers())
 		})
 	}
+}
+
+func TestRemovedPeerIsUnlinked(t *testing.T) {
+	now := time.Unix(0, 0)
+	machine := New(now, 0)
+	machine.Step(now, PeersChanged{Peers: []Peer{{ID: 1, Kind: LogNode}, {ID: 2, Kind: LogNode}}})
+	machine.Step(now, Connected{1, true}, Connected{2, true})
+	actual := machine.Step(now, PeersChanged{Peers: []Peer{{ID: 2, Kind: LogNode}, {ID: 3, Kind: LogNode}}})
+	require.ElementsMatch(t, []Action{{Kind: Unlink, Source: 1}, {Kind: Subscribe, Source: 2}, {Kind: Link, Source: 3}}, actual)
 }

@@ -149,8 +149,10 @@ func (m *Machine) isTooSlow(fetcher *source) bool {
 		progressTime = max(progressTime, ownAnnouncement)
 	}
 	// A takeover would discard the received part of a large batch.
-	isWithinBatch := m.now-status.heightTime > stallTimeout
-	return status.lag.periodCount >= int(factor)*maxLagPeriodCount && !isWithinBatch || m.hasPassed(progressTime+factor*stallTimeout+2*(m.getLogRoundTrip()+m.linkQueueDelay))
+	if m.now-status.heightTime > 2*lagPeriod {
+		status.lag = lagTrend{}
+	}
+	return status.lag.periodCount >= int(factor)*maxLagPeriodCount || m.hasPassed(progressTime+factor*stallTimeout+2*(m.getLogRoundTrip()+m.linkQueueDelay))
 }
 
 // isBetterFetcherThan reports whether this node is a current replica node, and fetcher is overloaded or a verifier.

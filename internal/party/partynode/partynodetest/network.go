@@ -3,6 +3,7 @@ package partynodetest
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
@@ -87,7 +88,9 @@ func (network *Network) getAddress(id proof.NodeID, kind listenerKind) string {
 func NewNetwork(t *testing.T, partyCount int) *Network {
 	network := NewStoppedNetwork(t, partyCount, 1)
 	network.LogNode = network.StartNode("log1", proof.RoleLog, vfs.NewMem(), func(ctx context.Context, runtime *node.Runtime) error {
-		server := relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: network.Log, Logger: runtime.Logger})
+		server := relay.NewServer(relay.ServerConfig{
+			Endpoint: runtime.Endpoint, Store: network.Log, Logger: runtime.Logger, SigningKeys: map[proof.NodeID]ed25519.PrivateKey{runtime.Self.ID: runtime.PrivateKey},
+		})
 		for notify.Sleep(ctx, 50*time.Millisecond) == nil {
 			runtime.Endpoint.SetMembership(network.Log.Membership().Latest())
 			server.PublishHeartbeat(relay.Heartbeat{Term: 1, ConfirmedAt: time.Now(), Height: network.Log.CheckpointHeight()})
