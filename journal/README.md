@@ -12,6 +12,8 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [end-to-end-throughput](end-to-end-throughput.md) | What limits one party's throughput |
 | | [consortium-scale](consortium-scale.md) | Running forty parties |
 | | [commit-path](commit-path.md) | Early batches, two streams and slow siblings at forty parties |
+| | [party-fetcher](party-fetcher.md) | One copy of each batch per party, also on a slow link |
+| | [signed-heartbeats](signed-heartbeats.md) | Dating a heartbeat without trusting its source |
 | | [format-versions](format-versions.md) | Running two format versions, and activating one safely |
 | | [format-4](format-4.md) | Choices in the specification of format version 4 |
 | | [full-size-runs](full-size-runs.md) | Where the time goes on 166 machines |

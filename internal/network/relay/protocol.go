@@ -58,7 +58,7 @@ const (
 	// maxPollDuration is the time after which a poll is answered without a heartbeat.
 	maxPollDuration = time.Second
 	// watchInterval is the least time between two frameProgress for new checkpoints.
-	watchInterval = 10 * time.Millisecond
+	watchInterval = 20 * time.Millisecond
 	// keepAliveInterval is the time between the polls of a data connection.
 	keepAliveInterval = 3 * time.Second
 	// receiveTimeout leaves time for one batch of the maximum size on a slow link.

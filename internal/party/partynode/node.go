@@ -118,6 +118,10 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	runtime.RegisterCounter("early_batches_total", "Replayed batches whose preparation began before their checkpoint arrived.", partyNode.earlyBatchCount.Load)
 	runtime.RegisterCounter("pruning_passes_total", "Attempts to delete or seal expired history.", partyNode.pruningPassCount.Load)
 	runtime.RegisterGauge("pruned_height", "Height below which this node may read history from its verifier.", func() float64 { return float64(partyNode.GetStatus().PrunedHeight) })
+	runtime.RegisterGauge("ledger_fetch_state", "How this node gets batches: 0 from a sibling, 1 as a stream, 2 as ranges because its party lags.", func() float64 {
+		state, _ := partyNode.Subscriber.GetSource()
+		return float64(state)
+	})
 	runtime.RegisterGauge("replay_backlog_batches", "Checkpointed batches that this node has not replayed.", func() float64 {
 		return max(0, float64(partyNode.Subscriber.ReceivedHeight())-float64(partyNode.State.Height()))
 	})

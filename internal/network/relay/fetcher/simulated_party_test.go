@@ -249,7 +249,7 @@ func (s *simulation) serveStatus(link *simulatedLink) {
 			}
 		})
 	case s.now-link.pollTime >= time.Second, progress.Claim != link.sentProgress.Claim, progress.IsOverloaded != link.sentProgress.IsOverloaded,
-		link.isWatched && progress.Height > link.sentProgress.Height && age >= 10*time.Millisecond:
+		link.isWatched && progress.Height > link.sentProgress.Height && age >= 20*time.Millisecond:
 		s.sendReport(link, false)
 	}
 }
