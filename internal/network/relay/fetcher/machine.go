@@ -152,9 +152,10 @@ func (m *Machine) hasPassed(deadline instant) bool {
 
 // enterState ends the streams and forgets the ranges of the previous state.
 func (m *Machine) enterState(state State) {
+	streaming := m.stream
 	for _, source := range m.sources {
 		// Only closing a connection discards the backlog that its source has queued.
-		if m.findOldestRequest(source) != nil || state == Pulling && source == m.stream.source {
+		if m.findOldestRequest(source) != nil || state == Pulling && (source == streaming.source || source == streaming.race.challenger) {
 			m.resetConnection(source)
 		}
 	}

@@ -81,7 +81,7 @@ func TestPartyCatchesUpAtTheRateOfItsLink(t *testing.T) {
 			minimum := test.dipDuration * time.Duration(streamBytesPerSecond-test.dipBytesPerSecond) / time.Duration(linkRate-streamBytesPerSecond)
 			actual := s.runUntilCurrent(test.roundTrip/2+50*time.Millisecond, time.Minute)
 			t.Logf("current after %v, %.2f times the minimum", actual, actual.Seconds()/minimum.Seconds())
-			require.Less(t, actual, max(minimum*3/2, minimum+2500*time.Millisecond), "the change to pulling wastes a fixed number of bytes")
+			require.Less(t, actual, minimum*3/2)
 			s.run(3 * time.Second)
 			steady := s.measure(s.nodes[2], 20*time.Second)
 			require.Less(t, steady.copies, 1.1)
@@ -298,7 +298,7 @@ func TestPartyRecoversFromRandomFaults(t *testing.T) {
 			s.run(5 * time.Second)
 			actual := s.measure(s.nodes[2], 10*time.Second)
 			require.Less(t, actual.copies, 1.15)
-			require.Less(t, actual.median, 2*s.roundTrip+20*time.Millisecond)
+			require.Less(t, actual.median, 2*s.roundTrip+40*time.Millisecond, "the fetcher may still pull each announced batch")
 			require.NotEmpty(t, s.listFetchers())
 		})
 	}

@@ -103,6 +103,7 @@ func (m *Machine) updateRanges() {
 	}
 	if m.state == Draining && len(pull.ranges) == 0 {
 		m.enterState(Streaming)
+		m.stream.lateTime = m.now
 		if m.updateStream(); m.state == Pulling {
 			m.requestRanges()
 		}

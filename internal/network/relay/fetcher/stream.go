@@ -11,8 +11,9 @@ const (
 	maxStreamLag = 400 * time.Millisecond
 	// maxSubscriptionGap is the most missing batches with which a stream starts.
 	maxSubscriptionGap = 512
-	// raceTimeout and two round trips end a race whose challenger does not deliver.
-	raceTimeout = time.Second
+	// These and two round trips end a race whose challenger does not deliver.
+	raceTimeout       = time.Second
+	preferenceTimeout = 200 * time.Millisecond
 	// A source behind a longer queue than maxRaceQueueDelay starts no race, which would only lengthen that queue.
 	maxRaceQueueDelay = 200 * time.Millisecond
 	// The delay before a race for a late batch doubles up to maxHedgeDelay while the first stream wins them, as it does after
@@ -30,6 +31,8 @@ type streamState struct {
 	height proof.Height
 	race   race
 	lag    lagTrend
+	// lateTime is when a batch was last late.
+	lateTime instant
 }
 
 // hedgeState outlasts the streams. vainTime is the end of the last raceForLateBatch that the first stream won.
@@ -62,7 +65,7 @@ type race struct {
 func (m *Machine) updateStream() {
 	stream := &m.stream
 	if stream.source == nil {
-		*stream = streamState{source: stream.race.challenger}
+		*stream = streamState{source: stream.race.challenger, lateTime: stream.lateTime}
 	}
 	if stream.source == nil {
 		announced, _ := m.findAnnouncementTime(m.ledger.height)
@@ -85,14 +88,23 @@ func (m *Machine) updateStream() {
 		m.startPulling()
 	case challenger == nil:
 		m.startRace()
+	case !m.hasPassed(stream.race.getDeadline()):
+	case stream.race.kind == raceForPreference:
+		m.penalize(challenger)
+		m.resetConnection(challenger)
 	default:
-		startTime := stream.race.startTime
-		if stream.race.kind == raceForLateBatch {
-			startTime = max(startTime, challenger.receiveTime)
-		}
-		if m.hasPassed(startTime + raceTimeout + 2*challenger.roundTrip) {
-			m.abandonSource(challenger)
-		}
+		m.abandonSource(challenger)
+	}
+}
+
+func (race race) getDeadline() instant {
+	switch roundTrips := 2 * race.challenger.roundTrip; race.kind {
+	case raceForLateBatch:
+		return max(race.startTime, race.challenger.receiveTime) + raceTimeout + roundTrips // The batch may be large.
+	case raceForLead:
+		return race.startTime + raceTimeout + roundTrips
+	default:
+		return race.startTime + preferenceTimeout + roundTrips
 	}
 }
 
@@ -101,6 +113,7 @@ func (m *Machine) startRace() {
 	stream := &m.stream
 	m.updateLagTrend(&stream.lag, m.ledger.height, lateDelay)
 	if stream.lag.startTime > 0 {
+		stream.lateTime = m.now
 		m.probeSource(stream.source) // Its reply shows whether the source or the transfer is slow.
 	}
 	if next := m.findBestSource(m.isHedgeDue); next != nil {
@@ -108,7 +121,7 @@ func (m *Machine) startRace() {
 	} else if next = m.findBestSource(m.isAheadOfStream); next != nil && stream.lag.periodCount > 0 {
 		stream.race, stream.lag = race{raceForLead, next, m.now, next.status.Height}, lagTrend{}
 	} else if next = m.findBestSource(isLogNode); next != nil && next != stream.source && m.isResponsive(next) && !m.isPenalized(next) &&
-		(stream.lag.startTime == 0 || !isLogNode(stream.source)) { // A second stream would slow one that is catching up.
+		(m.hasPassed(stream.lateTime+lagPeriod) || !isLogNode(stream.source)) { // A second stream would slow one that is catching up.
 		stream.race = race{raceForPreference, next, m.now, 0}
 	} else {
 		return
@@ -117,7 +130,7 @@ func (m *Machine) startRace() {
 		stream.endRace()
 		return
 	}
-	m.hasPassed(m.now + raceTimeout + 2*stream.race.challenger.roundTrip)
+	m.hasPassed(stream.race.getDeadline())
 }
 
 func (m *Machine) isAheadOfStream(other *source) bool {
