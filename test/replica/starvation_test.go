@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"regexp"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -33,10 +34,14 @@ func checkRefusesClients(t *testing.T, network *clustertest.Cluster, member clus
 func TestStarvedRelayLeavesTheCommitPathUntilItRecovers(t *testing.T) {
 	t.Parallel()
 	network := startOneParty(t)
-	relay, sibling, db := network.GetNode(replicaNames[0]), network.GetNode(replicaNames[1]), network.OpenDB(replicaNames[1])
+	var relay cluster.Node
+	clustertest.WaitUntil(t, func() (err error) {
+		relay, err = findFetcher(t, network, replicaNames)
+		return err
+	})
+	siblingNames := slices.DeleteFunc(slices.Clone(replicaNames), func(name string) bool { return name == relay.Name })
+	db := network.OpenDB(siblingNames[0])
 	executeStatements(t, db, "CREATE TABLE counter (id INT PRIMARY KEY, n INT)", "INSERT INTO counter VALUES (1, 0)")
-	const followsRelay = `"source":"party1-replica1"`
-	clustertest.WaitUntil(t, func() error { return checkLogMatches(sibling, followsRelay) })
 	go func() {
 		for t.Context().Err() == nil {
 			_, _ = db.ExecContext(t.Context(), "UPDATE counter SET n = n + 1 WHERE id = 1")
@@ -50,10 +55,26 @@ func TestStarvedRelayLeavesTheCommitPathUntilItRecovers(t *testing.T) {
 			require.NoError(t, network.SignalNodes(syscall.SIGCONT, relay.Name))
 			time.Sleep(10 * time.Millisecond)
 		}
-		return cmp.Or(checkLogMatches(relay, `"moves_clients":true`), checkLogMatches(sibling, followsRelay+`.*"source":"log1"`), checkRefusesClients(t, network, relay))
+		_, err := findFetcher(t, network, siblingNames)
+		return cmp.Or(checkLogMatches(relay, `"moves_clients":true`), err, checkRefusesClients(t, network, relay))
 	})
 	// Only a node that was detached writes the mark 0.
 	clustertest.WaitUntil(t, func() error {
-		return cmp.Or(checkLogMatches(relay, `"is_withdrawn":false.*"mark":0`), checkLogMatches(sibling, followsRelay+".*"+followsRelay), network.OpenDB(relay.Name).Ping())
+		return cmp.Or(checkLogMatches(relay, `"is_withdrawn":false.*"mark":0`), network.OpenDB(relay.Name).Ping())
 	})
+	require.NoError(t, network.TerminateNodes(syscall.SIGKILL, siblingNames...))
+	clustertest.WaitUntil(t, func() error {
+		_, err := findFetcher(t, network, []string{relay.Name})
+		return err
+	})
+}
+
+// findFetcher returns the first of the named nodes that takes its batches from the log.
+func findFetcher(t *testing.T, network *clustertest.Cluster, names []string) (cluster.Node, error) {
+	for _, name := range names {
+		if metrics, err := network.GetNode(name).GetMetrics(t.Context()); err == nil && metrics["vinterdb_ledger_fetch_state"] > 0 {
+			return network.GetNode(name), nil
+		}
+	}
+	return cluster.Node{}, fmt.Errorf("none of %v fetches", names)
 }
