@@ -18,9 +18,10 @@ func listPartyNodesByRank(membership *proof.Membership, party proof.PartyID) []p
 }
 
 func compareRanks(left, right proof.Node) int {
-	if left.Role == right.Role {
+	switch left.Role {
+	case right.Role:
 		return cmp.Compare(left.ID, right.ID)
-	} else if left.Role == proof.RoleVerifier {
+	case proof.RoleVerifier:
 		return 1
 	}
 	return -1

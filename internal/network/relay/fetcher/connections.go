@@ -98,9 +98,10 @@ func (m *Machine) resetConnection(source *source) {
 // forgetConnection ends the stream and the requests of source's data connection.
 func (m *Machine) forgetConnection(source *source) {
 	source.isConnected, source.isSubscribed = false, false
-	if source == m.stream.source {
+	switch source {
+	case m.stream.source:
 		m.stream.source = nil
-	} else if source == m.stream.race.challenger {
+	case m.stream.race.challenger:
 		m.stream.endRace()
 	}
 	m.pull.ranges = slices.DeleteFunc(m.pull.ranges, func(request heightRange) bool { return request.source == source && !request.isReceived })

@@ -101,14 +101,13 @@ func (m *Machine) raiseClaim() {
 }
 
 func (m *Machine) isTakeoverDue() bool {
-	if m.findSource(m.isUsableFetcher) != nil {
+	hasSilentSibling := m.findSource(func(source *source) bool { return source.Kind == Sibling && source.status.reportTime == 0 }) != nil
+	if m.findSource(m.isUsableFetcher) != nil || hasSilentSibling && !m.hasPassed(startInstant+startDuration) {
 		m.party.vacancyTime = 0
 		return false
 	}
 	m.party.vacancyTime = cmp.Or(m.party.vacancyTime, m.now)
-	hasSilentSibling := m.findSource(func(source *source) bool { return source.Kind == Sibling && source.status.reportTime == 0 }) != nil
-	return (!hasSilentSibling || m.hasPassed(startInstant+startDuration)) &&
-		m.hasPassed(m.party.vacancyTime+time.Duration(m.countPredecessors())*takeoverDelay)
+	return m.hasPassed(m.party.vacancyTime + time.Duration(m.countPredecessors())*takeoverDelay)
 }
 
 // resolveClaims makes this node yield to rival if that has the higher claim and is not behind. Only the reply to a probe
