@@ -1,21 +1,25 @@
--- A trade network: a buyer posts an ask, suppliers make offers, one offer becomes a contract,
--- the goods are shipped, and the contract is settled between two accounts.
--- The write policies are in versioned comments, which MySQL and MariaDB skip.
--- `vinterdb bench` runs on a copy of these tables, without the policies.
+-- A trade network: a buyer posts an ask, suppliers make offers, the lowest offer becomes a contract,
+-- the goods are shipped, and the buyer pays. Every node enforces the policies, whatever SQL a party runs.
+-- They are in versioned comments, which MySQL and MariaDB skip. docs/guide/rules.md explains their patterns.
 
--- A party opens and debits only its own accounts, and credits only those of others. A policy sees one row,
--- so it cannot require that each credit has a debit. The ledger shows who made both.
+-- Each party has one clearing account, which starts at 0 and has a limited overdraft. A party debits only its own,
+-- and each transaction's credits equal its debits. A payer may record which contract a credit is for.
 CREATE TABLE accounts (
-  id      BIGINT        NOT NULL PRIMARY KEY,
-  party   VARCHAR(64)   NOT NULL,
-  name    VARCHAR(100)  NOT NULL,
-  balance DECIMAL(18,2) NOT NULL
+  id               BIGINT        NOT NULL PRIMARY KEY,
+  party            VARCHAR(64)   COLLATE utf8mb4_bin NOT NULL UNIQUE,
+  name             VARCHAR(100)  NOT NULL,
+  balance          DECIMAL(18,2) NOT NULL DEFAULT 0 CHECK (balance >= -1000000),
+  paid_contract_id BIGINT,
+  paid_amount      DECIMAL(18,2)
 ) /*!99999 POLICY (
-  INSERT CHECK (NEW.party = CURRENT_PARTY()),
-  UPDATE CHECK (NEW.party = OLD.party AND IF(OLD.party = CURRENT_PARTY(),
-    NEW.balance <= OLD.balance,
-    NEW.balance >= OLD.balance AND NEW.name = OLD.name)),
-  DELETE BY NONE, ALTER BY QUORUM
+  INSERT CHECK (party = CURRENT_PARTY() AND balance = 0 AND paid_amount IS NULL),
+  UPDATE COLUMNS (balance, paid_contract_id, paid_amount),
+  UPDATE CHECK (
+    (NEW.balance >= OLD.balance OR OLD.party = CURRENT_PARTY())
+    AND ((NEW.paid_contract_id, NEW.paid_amount) <=> (OLD.paid_contract_id, OLD.paid_amount)
+      OR NEW.paid_amount = NEW.balance - OLD.balance AND NEW.paid_amount > 0)),
+  TRANSACTION CHECK (SUM(NEW.balance) = SUM(OLD.balance)),
+  ALTER BY QUORUM
 ) */;
 
 -- The list price and available stock of each product. Every party may write every row.
@@ -26,75 +30,113 @@ CREATE TABLE prices (
   quantity   BIGINT        NOT NULL
 ) /*!99999 POLICY (ALTER BY QUORUM) */;
 
--- status: open, then contracted.
+-- status: open, then contracted or withdrawn. Nothing else changes, so the deadline stays.
 CREATE TABLE asks (
   id          BIGINT        NOT NULL PRIMARY KEY,
   party       VARCHAR(64)   NOT NULL,
   buyer_id    BIGINT        NOT NULL,
   product_id  BIGINT        NOT NULL,
-  quantity    INT           NOT NULL,
+  quantity    INT           NOT NULL CHECK (quantity > 0),
   price_limit DECIMAL(12,2) NOT NULL,
   status      VARCHAR(12)   NOT NULL,
-  created_at  DATETIME      NOT NULL,
+  created_at  TIMESTAMP     NOT NULL DEFAULT CURRENT_TIMESTAMP,
   details     VARCHAR(2048) NOT NULL,
+  closes_at   TIMESTAMP     NOT NULL,
   KEY by_product (product_id)
-) /*!99999 POLICY (OWNER COLUMN party, ALTER BY QUORUM) */;
+) /*!99999 POLICY (
+  OWNER COLUMN party,
+  INSERT CHECK (
+    status = 'open'
+    AND ABS(TIMESTAMPDIFF(MINUTE, created_at, LEDGER_TIME())) < 5
+    AND party = (SELECT party FROM accounts WHERE id = NEW.buyer_id)),
+  UPDATE COLUMNS (status),
+  UPDATE CHECK (OLD.status = 'open' AND NEW.status IN ('contracted', 'withdrawn')),
+  ALTER BY QUORUM
+) */;
 
--- A supplier can write only the offers that carry its own party's name.
+-- A supplier makes or lowers its offer while the ask is open. The deadline counts in the ledger's time.
+-- With one offer per party, no rival can flood the rows from which a contract's rule finds the lowest.
 CREATE TABLE offers (
   id         BIGINT        NOT NULL PRIMARY KEY,
-  party      VARCHAR(64)   NOT NULL,
+  party      VARCHAR(64)   COLLATE utf8mb4_bin NOT NULL,
   ask_id     BIGINT        NOT NULL,
   seller_id  BIGINT        NOT NULL,
-  unit_price DECIMAL(12,2) NOT NULL,
-  created_at DATETIME      NOT NULL,
+  unit_price DECIMAL(12,2) NOT NULL CHECK (unit_price > 0),
+  created_at TIMESTAMP     NOT NULL DEFAULT CURRENT_TIMESTAMP,
   details    VARCHAR(2048) NOT NULL,
-  KEY by_ask (ask_id, unit_price)
-) /*!99999 POLICY (OWNER COLUMN party, ALTER BY QUORUM) */;
+  KEY by_ask (ask_id, unit_price),
+  UNIQUE KEY by_ask_and_party (ask_id, party)
+) /*!99999 POLICY (
+  OWNER COLUMN party,
+  INSERT CHECK (
+    ABS(TIMESTAMPDIFF(MINUTE, created_at, LEDGER_TIME())) < 5
+    AND party = (SELECT party FROM accounts WHERE id = NEW.seller_id)
+    AND LEDGER_TIME() < (SELECT closes_at FROM asks WHERE id = NEW.ask_id AND status = 'open' AND price_limit >= NEW.unit_price)),
+  UPDATE COLUMNS (unit_price),
+  UPDATE CHECK (
+    NEW.unit_price < OLD.unit_price
+    AND LEDGER_TIME() < (SELECT closes_at FROM asks WHERE id = NEW.ask_id AND status = 'open')),
+  ALTER BY QUORUM
+) */;
 
 -- status: proposed (or withdrawn) by the buyer, signed and shipped by the seller, then settled by the buyer.
 -- Each side signs for itself and the terms never change, so buyer_party and seller_party agreed to a signed row.
+-- The terms are those of the ask and of its lowest offer. Settling needs the payment in the seller's account.
 CREATE TABLE contracts (
-  id         BIGINT        NOT NULL PRIMARY KEY,
-  ask_id     BIGINT        NOT NULL,
-  offer_id   BIGINT        NOT NULL,
-  buyer_id   BIGINT        NOT NULL,
-  seller_id  BIGINT        NOT NULL,
-  quantity   INT           NOT NULL,
-  amount     DECIMAL(18,2) NOT NULL,
-  status     VARCHAR(12)   NOT NULL,
-  payment_id BIGINT,
-  created_at DATETIME      NOT NULL,
-  details    VARCHAR(2048) NOT NULL,
-  buyer_party  VARCHAR(64),
-  seller_party VARCHAR(64),
-  KEY by_ask (ask_id),
+  id           BIGINT        NOT NULL PRIMARY KEY,
+  ask_id       BIGINT        NOT NULL,
+  offer_id     BIGINT        NOT NULL,
+  buyer_id     BIGINT        NOT NULL,
+  seller_id    BIGINT        NOT NULL,
+  quantity     INT           NOT NULL,
+  amount       DECIMAL(18,2) NOT NULL,
+  status       VARCHAR(12)   NOT NULL,
+  created_at   TIMESTAMP     NOT NULL DEFAULT CURRENT_TIMESTAMP,
+  details      VARCHAR(2048) NOT NULL,
+  buyer_party  VARCHAR(64)   NOT NULL,
+  seller_party VARCHAR(64)   NOT NULL,
+  UNIQUE KEY by_ask (ask_id),
   KEY by_buyer (buyer_id)
 ) /*!99999 POLICY (
-  INSERT CHECK (NEW.buyer_party = CURRENT_PARTY() AND NEW.seller_party <> CURRENT_PARTY() AND NEW.status = 'proposed'),
+  INSERT CHECK (
+    buyer_party = CURRENT_PARTY() AND seller_party <> CURRENT_PARTY() AND status = 'proposed'
+    AND ABS(TIMESTAMPDIFF(MINUTE, created_at, LEDGER_TIME())) < 5
+    AND EXISTS (SELECT 1 FROM asks WHERE id = NEW.ask_id AND status = 'contracted'
+      AND party = NEW.buyer_party AND buyer_id = NEW.buyer_id AND quantity = NEW.quantity)
+    AND amount = quantity * (SELECT unit_price FROM offers WHERE id = NEW.offer_id
+      AND ask_id = NEW.ask_id AND party = NEW.seller_party AND seller_id = NEW.seller_id)
+    AND amount = quantity * (SELECT MIN(unit_price) FROM offers WHERE ask_id = NEW.ask_id)),
+  UPDATE COLUMNS (status),
   UPDATE CHECK (
-    NEW.buyer_party = OLD.buyer_party AND NEW.seller_party = OLD.seller_party AND NEW.buyer_id = OLD.buyer_id
-    AND NEW.seller_id = OLD.seller_id AND NEW.ask_id = OLD.ask_id AND NEW.offer_id = OLD.offer_id AND NEW.quantity = OLD.quantity
-    AND NEW.amount = OLD.amount AND NEW.created_at = OLD.created_at AND NEW.details = OLD.details
-    AND CURRENT_PARTY() = CASE
+    CURRENT_PARTY() = CASE
       WHEN OLD.status = 'proposed' AND NEW.status = 'withdrawn' THEN OLD.buyer_party
       WHEN OLD.status = 'proposed' AND NEW.status = 'signed'    THEN OLD.seller_party
       WHEN OLD.status = 'signed'   AND NEW.status = 'shipped'   THEN OLD.seller_party
       WHEN OLD.status = 'shipped'  AND NEW.status = 'settled'   THEN OLD.buyer_party
-    END),
-  DELETE BY NONE, ALTER BY QUORUM
+    END
+    AND (NEW.status <> 'settled'
+      OR EXISTS (SELECT 1 FROM accounts WHERE id = NEW.seller_id AND paid_contract_id = NEW.id AND paid_amount = NEW.amount))),
+  ALTER BY QUORUM
 ) */;
 
+-- Only the seller ships, and in all no more than the contract's quantity.
 CREATE TABLE shipments (
   id          BIGINT        NOT NULL PRIMARY KEY,
   contract_id BIGINT        NOT NULL,
-  quantity    INT           NOT NULL,
-  created_at  DATETIME      NOT NULL,
+  quantity    INT           NOT NULL CHECK (quantity > 0),
+  created_at  TIMESTAMP     NOT NULL DEFAULT CURRENT_TIMESTAMP,
   details     VARCHAR(2048) NOT NULL,
   KEY by_contract (contract_id)
-) /*!99999 POLICY (APPEND ONLY, ALTER BY QUORUM) */;
+) /*!99999 POLICY (
+  APPEND ONLY,
+  INSERT CHECK (
+    ABS(TIMESTAMPDIFF(MINUTE, created_at, LEDGER_TIME())) < 5
+    AND CURRENT_PARTY() = (SELECT seller_party FROM contracts WHERE id = NEW.contract_id AND status IN ('signed', 'shipped'))
+    AND (SELECT SUM(quantity) FROM shipments WHERE contract_id = NEW.contract_id) <= (SELECT quantity FROM contracts WHERE id = NEW.contract_id)),
+  ALTER BY QUORUM
+) */;
 
--- Scanners generate the keys, so they are random.
+-- Any party's scanner may report on a shipment, also late. Scanners generate the keys, so they are random.
 CREATE TABLE shipment_events (
   id          BINARY(16)    NOT NULL PRIMARY KEY,
   shipment_id BIGINT        NOT NULL,
@@ -102,4 +144,8 @@ CREATE TABLE shipment_events (
   created_at  DATETIME      NOT NULL,
   details     VARCHAR(2048) NOT NULL,
   KEY by_shipment (shipment_id, created_at)
-) /*!99999 POLICY (APPEND ONLY, ALTER BY QUORUM) */;
+) /*!99999 POLICY (
+  APPEND ONLY,
+  INSERT CHECK (EXISTS (SELECT 1 FROM shipments WHERE id = NEW.shipment_id)),
+  ALTER BY QUORUM
+) */;

@@ -21,14 +21,23 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const tradeScript = `
+// The buyer runs askScript and contractScript. offerScript takes the height of the ask.
+const (
+	askScript = `
+INSERT INTO accounts (id, party, name) VALUES (1, 'party1', 'buyer');
+INSERT INTO asks VALUES (4711, 'party1', 1, 7, 40, 45.00, 'open', NOW(), 'birch, kiln dried', NOW() + INTERVAL 1 DAY);
+SELECT LEDGER_HEIGHT();`
+	offerScript = `
+DO WAIT_FOR_HEIGHT(%s, 60);
+INSERT INTO accounts (id, party, name) VALUES (2, 'party3', 'seller');
+INSERT INTO offers VALUES (1, 'party3', 4711, 2, 41.50, NOW(), '');`
+	contractScript = `
 BEGIN;
-INSERT INTO asks VALUES (4711, 'party1', 1, 7, 40, 45.00, 'open', '2027-03-03 14:00:00', 'birch, kiln dried');
-INSERT INTO offers VALUES (1, 'party1', 4711, 2, 41.50, '2027-03-03 14:02:00', '');
 UPDATE asks SET status = 'contracted' WHERE id = 4711;
-INSERT INTO contracts VALUES (1, 4711, 1, 1, 2, 40, 1660.00, 'proposed', NULL, '2027-03-03 14:05:00', '', 'party1', 'party3');
+INSERT INTO contracts VALUES (1, 4711, 1, 1, 2, 40, 1660.00, 'proposed', NOW(), '', 'party1', 'party3');
 COMMIT;
 SELECT LAST_RECEIPT();`
+)
 
 // runScript uses the stock mariadb client, or `vinterdb sql` where that is not installed.
 func (d *devProcess) runScript(t *testing.T, nodeName, script string) string {
@@ -59,7 +68,9 @@ func TestTradeIsSharedCountersignedDurableAndProvable(t *testing.T) {
 	dev := startDev(t, t.TempDir(), reserveBasePort(t))
 	require.Len(t, dev.Nodes, 15)
 
-	receipt := strings.TrimSpace(dev.runScript(t, "party1-replica1", trade.Schema+tradeScript))
+	askHeight := strings.TrimSpace(dev.runScript(t, "party1-replica1", trade.Schema+askScript))
+	dev.runScript(t, "party3-replica1", fmt.Sprintf(offerScript, askHeight))
+	receipt := strings.TrimSpace(dev.runScript(t, "party1-replica1", contractScript))
 	var claims struct {
 		Height   proof.Height
 		Position proof.Position

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"database/sql/driver"
+	_ "embed"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,12 +12,14 @@ import (
 	"strings"
 	"time"
 
-	"github.com/vinterhall/vinterdb/examples/trade"
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 const missingParentNumber = 1452
+
+//go:embed trade_schema.sql
+var tradeSchema string
 
 // referenceClause gives a large table the number of the document that a row records.
 const referenceClause = ", reference VARCHAR(32) NOT NULL, UNIQUE KEY by_reference (reference)"
@@ -48,8 +51,8 @@ func formatForeignKey(column, parent string) string {
 
 // listTradeDefinitions returns each table's text after CREATE TABLE, parents first.
 func listTradeDefinitions(useConstraints bool) (definitions []string) {
-	for _, statement := range sqlclient.SplitScript(trade.Schema) {
-		definition, _, _ := strings.Cut(strings.TrimPrefix(statement, "CREATE TABLE "), ") /*!99999 POLICY")
+	for _, statement := range sqlclient.SplitScript(tradeSchema) {
+		definition := strings.TrimSuffix(strings.TrimPrefix(statement, "CREATE TABLE "), ")")
 		name, _, _ := strings.Cut(definition, " ")
 		suffix := ")"
 		if added := tableConstraints[name]; useConstraints {

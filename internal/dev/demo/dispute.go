@@ -22,8 +22,8 @@ const (
 
 func (scenario *scenario) requestProofs(ctx context.Context) error {
 	scenario.printHeading("3. A dispute")
-	scenario.printText("%s invoices 48.00 and says that this was its list price. %s says that its offer was the cheapest. "+
-		"The current rows support both claims.", supplier, competitor)
+	scenario.printText("%s invoices 48.00 and says that this was its list price. The current row supports that. "+
+		"%s says that its offer was the cheapest, and was changed or hidden.", supplier, competitor)
 	verifier, nodeErr := scenario.network.FindNode(supplier + "-verifier")
 	trust, trustErr := scenario.network.LoadTrust()
 	if err := cmp.Or(nodeErr, trustErr); err != nil {
@@ -84,9 +84,7 @@ func (scenario *scenario) verifyProofsOffline(ctx context.Context) error {
 	for _, row := range reports[offersFileName].Rows {
 		scenario.printText("    %s from %s", *row["unit_price"], *row["party"])
 	}
-	for _, change := range reports[offerChangesFileName].Changes {
-		scenario.printText("  Proven: %s changed its offer to %s only after the contract.", change.Party, *change.Values["unit_price"])
-	}
+	scenario.printText("  Proven: the offers have had %d changes since.", len(reports[offerChangesFileName].Changes))
 	return scenario.verifyEditedProof()
 }
 

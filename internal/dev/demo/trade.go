@@ -3,6 +3,7 @@ package demo
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/examples/trade"
@@ -24,11 +25,12 @@ func (scenario *scenario) recordTrade(ctx context.Context) error {
 	err := scenario.runActions(ctx,
 		action{buyer, "creates the tables", trade.Schema},
 		action{supplier, "lists birch at 41.50", "INSERT INTO prices VALUES (7, 'birch', 41.50, 900)"},
-		action{buyer, "asks for 100 units (ask 4711)", "INSERT INTO asks VALUES (4711, CURRENT_PARTY(), 1, 7, 100, 45.00, 'open', NOW(), '')"},
-		action{supplier, "offers 41.50", "INSERT INTO offers VALUES (1, CURRENT_PARTY(), 4711, 2, 41.50, NOW(), '')"},
-		action{competitor, "offers 43.00", "INSERT INTO offers VALUES (2, CURRENT_PARTY(), 4711, 3, 43.00, NOW(), '')"},
+		action{buyer, "asks for 100 units (ask 4711)",
+			formatAccount(1) + "INSERT INTO asks VALUES (4711, CURRENT_PARTY(), 1, 7, 100, 45.00, 'open', NOW(), '', NOW() + INTERVAL 1 DAY)"},
+		action{supplier, "offers 41.50", formatAccount(2) + "INSERT INTO offers VALUES (1, CURRENT_PARTY(), 4711, 2, 41.50, NOW(), '')"},
+		action{competitor, "offers 43.00", formatAccount(3) + "INSERT INTO offers VALUES (2, CURRENT_PARTY(), 4711, 3, 43.00, NOW(), '')"},
 		action{buyer, "proposes a contract to " + supplier, `BEGIN;
-			INSERT INTO contracts VALUES (1, 4711, 1, 1, 2, 100, 4150.00, 'proposed', NULL, NOW(), '', CURRENT_PARTY(), '` + supplier + `');
+			INSERT INTO contracts VALUES (1, 4711, 1, 1, 2, 100, 4150.00, 'proposed', NOW(), '', CURRENT_PARTY(), '` + supplier + `');
 			UPDATE asks SET status = 'contracted' WHERE id = 4711;
 			COMMIT`},
 		action{supplier, "signs the contract", "UPDATE contracts SET status = 'signed' WHERE id = 1"})
@@ -49,9 +51,29 @@ func (scenario *scenario) recordTrade(ctx context.Context) error {
 	}
 	scenario.printParagraph("%s keeps a signed receipt: the contract is transaction %d, %s at %s. Afterwards:", buyer, report.Position, report.Outcome, report.Time)
 	fmt.Fprintln(scenario.output)
-	return scenario.runActions(ctx,
-		action{supplier, "raises its list price to 48.00", "UPDATE prices SET unit_price = 48.00 WHERE id = 7"},
-		action{competitor, "lowers its old offer to 39.00", "UPDATE offers SET unit_price = 39.00 WHERE id = 2"})
+	if err := scenario.runActions(ctx, action{supplier, "raises its list price to 48.00", "UPDATE prices SET unit_price = 48.00 WHERE id = 7"}); err != nil {
+		return err
+	}
+	return scenario.runForbiddenActions(ctx,
+		action{competitor, "lowers its old offer to 39.00", "UPDATE offers SET unit_price = 39.00 WHERE id = 2"},
+		action{supplier, "credits itself 5,000,000", "UPDATE accounts SET balance = balance + 5000000 WHERE id = 2"})
+}
+
+// formatAccount returns the statement with which a party opens its account.
+func formatAccount(id int) string {
+	return fmt.Sprintf("INSERT INTO accounts (id, party, name) VALUES (%d, CURRENT_PARTY(), 'clearing');", id)
+}
+
+// runForbiddenActions fails unless a policy refuses each action.
+func (scenario *scenario) runForbiddenActions(ctx context.Context, actions ...action) error {
+	const policyViolation = 1142
+	for _, action := range actions {
+		if err := scenario.commitScript(ctx, action.party, action.script); sqlclient.GetErrorNumber(err) != policyViolation {
+			return errors.Join(fmt.Errorf("%s %s: expected error %d", action.party, action.description, policyViolation), err)
+		}
+		fmt.Fprintf(scenario.output, "     %s %-34s refused by the table's rules\n", action.party, action.description)
+	}
+	return nil
 }
 
 func (scenario *scenario) runActions(ctx context.Context, actions ...action) error {

@@ -39,7 +39,7 @@ func getColumnType(tableName, columnName string) table.Type {
 	return table.Type{Kind: table.TypeBigInt}
 }
 
-// buildSchemas returns tables with the indexes of examples/trade/schema.sql, and the columns that the benchmark writes.
+// buildSchemas returns tables with the indexes of internal/dev/bench/trade_schema.sql, and the columns that the benchmark writes.
 func buildSchemas(hasConstraints bool) (schemas [tableCount]*table.Schema, err error) {
 	for number, definition := range [tableCount]struct {
 		name    string
