@@ -62,13 +62,14 @@ func requireMeteredCost(t *testing.T, ledger *replaytest.Ledger, body []byte, co
 }
 
 // expensiveBodies each prepare a ledger and return a short body that is expensive to replay.
-var expensiveBodies = []func(*replaytest.Ledger) *txbody.Body{
+var expensiveBodies = []func(testing.TB, *replaytest.Ledger) *txbody.Body{
 	buildInvalidEnumInserts, buildPaddedChildRow, buildScanOfDeletedChildren, buildBacktrackingLike, buildRenamesAmongForeignKeys, buildTruncations,
+	buildRepeatedSums, buildRepeatedHashes, buildAlterationsAmongReaders,
 }
 
 func FuzzCostPerWork(f *testing.F) {
 	for index, buildBody := range expensiveBodies {
-		f.Add(uint8(index), buildBody(replaytest.New(f, replaytest.Options{})).AppendEncoding(nil))
+		f.Add(uint8(index), buildBody(f, replaytest.New(f, replaytest.Options{})).AppendEncoding(nil))
 	}
 	generator := bodyGenerator{rand.New(rand.NewPCG(1, 4)), newJobLedger(f, 10).Store.Snapshot()}
 	for range 10 {
@@ -78,7 +79,7 @@ func FuzzCostPerWork(f *testing.F) {
 		var ledger *replaytest.Ledger
 		if int(ledgerIndex) < len(expensiveBodies) {
 			ledger = replaytest.New(t, replaytest.Options{})
-			expensiveBodies[ledgerIndex](ledger)
+			expensiveBodies[ledgerIndex](t, ledger)
 		} else {
 			ledger = newJobLedger(t, 10)
 		}
@@ -97,7 +98,7 @@ func TestBodyPastTheWriteLimitIsNotStored(t *testing.T) {
 	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(16*len(encoded)))
 }
 
-func buildInvalidEnumInserts(ledger *replaytest.Ledger) *txbody.Body {
+func buildInvalidEnumInserts(_ testing.TB, ledger *replaytest.Ledger) *txbody.Body {
 	enumType := table.Type{Kind: table.TypeEnum, Collation: table.CollationBin}
 	for index := range 4096 {
 		enumType.Members = append(enumType.Members, fmt.Sprint("member", index))
@@ -114,12 +115,12 @@ func newSelfReferencingSchema(name string) *table.Schema {
 	return schema
 }
 
-func buildPaddedChildRow(ledger *replaytest.Ledger) *txbody.Body {
+func buildPaddedChildRow(_ testing.TB, ledger *replaytest.Ledger) *txbody.Body {
 	schema := ledger.CreateTable(1, newSelfReferencingSchema("items"))
 	return ledger.NewBody(schema, txbody.Write{Kind: txbody.Insert, Row: schema.AppendRow(make([]byte, 1<<14), []table.Value{table.NewInt(1)})})
 }
 
-func buildScanOfDeletedChildren(ledger *replaytest.Ledger) *txbody.Body {
+func buildScanOfDeletedChildren(_ testing.TB, ledger *replaytest.Ledger) *txbody.Body {
 	schema := newItemSchema("items")
 	addForeignKey(schema, "parent", quantityColumn, 0, 1)
 	schema = ledger.CreateTable(1, schema)
@@ -136,7 +137,7 @@ func buildScanOfDeletedChildren(ledger *replaytest.Ledger) *txbody.Body {
 	return ledger.NewBody(schema, deleteItem(schema, 0), insertItem(schema, -2, -3, ""))
 }
 
-func buildBacktrackingLike(ledger *replaytest.Ledger) *txbody.Body {
+func buildBacktrackingLike(_ testing.TB, ledger *replaytest.Ledger) *txbody.Body {
 	schema := ledger.CreateTable(1, newSchema("items", table.Column{Name: "content", Type: textType}, table.Column{Name: "pattern", Type: textType}))
 	ledger.CommitWrites(1, schema, replaytest.NewInsert(schema, table.NewInt(1), table.NewString(strings.Repeat("Ạ", 400)), table.NewString("%"+strings.Repeat("ạ", 200)+"b")))
 	like := expr.NewOperation(expr.OpLike, expr.NewColumn(schema, 1), expr.NewColumn(schema, 2))
@@ -144,7 +145,7 @@ func buildBacktrackingLike(ledger *replaytest.Ledger) *txbody.Body {
 	return ledger.NewBody(schema, txbody.Write{Kind: txbody.DeferredDelete, Key: encodeID(1), Condition: like.AppendEncoding(nil, nil)})
 }
 
-func buildRenamesAmongForeignKeys(ledger *replaytest.Ledger) *txbody.Body {
+func buildRenamesAmongForeignKeys(_ testing.TB, ledger *replaytest.Ledger) *txbody.Body {
 	for index := range 100 {
 		ledger.CreateTable(1, newSelfReferencingSchema(fmt.Sprint("items", index)))
 	}
@@ -152,7 +153,7 @@ func buildRenamesAmongForeignKeys(ledger *replaytest.Ledger) *txbody.Body {
 	return &txbody.Body{Commands: slices.Repeat([]txbody.Command{rename}, 50)}
 }
 
-func buildTruncations(ledger *replaytest.Ledger) *txbody.Body {
+func buildTruncations(_ testing.TB, ledger *replaytest.Ledger) *txbody.Body {
 	body, firstID := new(txbody.Body), ledger.CreateTable(1, newSchema("items")).ID
 	for offset := range table.ID(100) {
 		body.Commands = append(body.Commands, txbody.TruncateTable{Table: firstID + offset})

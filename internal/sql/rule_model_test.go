@@ -47,8 +47,7 @@ func TestRulesAgreeWithQueries(t *testing.T) {
 }
 
 func newRuleModel(t *testing.T, seed uint64) *ruleModel {
-	network := sqltest.NewNetwork(t, nil)
-	node := network.StartNode(1, nil)
+	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
 	model := &ruleModel{ruleGenerator: ruleGenerator{Rand: rand.New(rand.NewPCG(seed, 0))}, t: t, enforced: node.OpenDB(""), plain: node.OpenDB(""), values: map[string][2]string{}}
 	model.enforced.SetMaxOpenConns(1)
 	model.plain.SetMaxOpenConns(1)
@@ -70,16 +69,15 @@ func newRuleModel(t *testing.T, seed uint64) *ruleModel {
 	sqltest.ExecuteAll(t, model.enforced, "CREATE TABLE expected (serial INT PRIMARY KEY, number DECIMAL(60,4), text TEXT)",
 		"ALTER TABLE checked SET POLICY (ALTER BY OWNER, "+model.drawPolicy()+")")
 
-	declared := network.Replay.Store.Snapshot().Catalog().FindSchema("trade", "checked").Policy
-	var printed string
-	require.NoError(t, model.enforced.QueryRow("SELECT policy FROM ledger.policies WHERE table_name = 'trade.checked'").Scan(&printed))
-	sqltest.ExecuteAll(t, model.enforced, "ALTER TABLE checked SET POLICY ("+printed+")")
-	var reprinted string
-	require.NoError(t, model.enforced.QueryRow("SELECT policy FROM ledger.policies WHERE table_name = 'trade.checked'").Scan(&reprinted))
-	require.Equal(t, printed, reprinted)
-	// The order of the sources follows that of the text, so the encodings can differ in their numbers.
-	for kind, check := range network.Replay.Store.Snapshot().Catalog().FindSchema("trade", "checked").Policy.Checks {
-		require.Len(t, check.Expression, len(declared.Checks[kind].Expression), printed)
+	// Every other seed enforces the printed text. Compiling that can only fold more constants.
+	reloadPolicy := func() (printed string) {
+		require.NoError(t, model.enforced.QueryRow("SELECT policy FROM ledger.policies WHERE table_name = 'trade.checked'").Scan(&printed))
+		sqltest.ExecuteAll(t, model.enforced, "ALTER TABLE checked SET POLICY ("+printed+")")
+		return printed
+	}
+	if seed%2 == 0 {
+		reloadPolicy()
+		require.Equal(t, reloadPolicy(), reloadPolicy())
 	}
 	return model
 }

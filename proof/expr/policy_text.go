@@ -12,7 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// Printer prints the conditions of format version 4 as SQL that compiles to the same tree. Dispute bundles contain
+// Printer prints the conditions of format version 4 as SQL with the same meaning. Dispute bundles contain
 // the text, and are compared byte for byte.
 type Printer struct {
 	// QuoteIdentifier must also quote a name that would read as a keyword or a number.

@@ -32,6 +32,8 @@ type Runner struct {
 	evaluator  *expr.Evaluator
 	reader     RowReader
 	ledgerTime table.Value
+	// lookupValues is the evaluator's own buffer.
+	lookupValues []table.Value
 	// results is nil unless the transaction has several writes to check.
 	results map[resultKey]table.Value
 
@@ -65,7 +67,7 @@ type invariantResult struct {
 // once for each key if nothing else determines its result.
 func (runner *Runner) Begin(evaluator *expr.Evaluator, reader RowReader, ledgerMicroseconds int64, cachesResults bool) {
 	runner.evaluator, runner.reader, runner.ledgerTime = evaluator, reader, table.NewDatetime(ledgerMicroseconds)
-	evaluator.Environment, evaluator.LookupValues = runner, runner.slots[:]
+	evaluator.Environment, evaluator.LookupValues, runner.lookupValues = runner, runner.slots[:], evaluator.LookupValues
 	if cachesResults {
 		runner.results = map[resultKey]table.Value{}
 	}
@@ -73,7 +75,7 @@ func (runner *Runner) Begin(evaluator *expr.Evaluator, reader RowReader, ledgerM
 
 // End returns the evaluator.
 func (runner *Runner) End() {
-	runner.evaluator.Environment, runner.evaluator.LookupValues, runner.results = nil, nil, nil
+	runner.evaluator.Environment, runner.evaluator.LookupValues, runner.results = nil, runner.lookupValues, nil
 }
 
 // FindViolation is Check.FindViolation with subqueries and the ledger's time. It returns an error of the RowReader unchanged.

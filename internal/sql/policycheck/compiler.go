@@ -1,7 +1,7 @@
 // Package policycheck compiles the conditions of a policy for format version 4.
 //
 // Each SQL operator becomes the one operator of package expr that expr.Printer prints as it, and only constants are
-// converted implicitly. So the printed text of a condition compiles to the same tree.
+// converted implicitly. So the printed text of a condition compiles to the same tree, apart from folded constants.
 package policycheck
 
 import (
