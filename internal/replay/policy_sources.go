@@ -24,10 +24,14 @@ func (executor *executor) validatePolicyReads(current, target *table.Schema) err
 	}
 	readers, err := executor.listReaders(current)
 	for i := 0; i < len(readers) && err == nil; i++ {
-		if readers[i].ID == current.ID {
+		// Any party can name a table as absent, so that must cost its owner nothing.
+		if readers[i].ID == current.ID || policy.FindSource(readers[i], current.Database, current.Name).IsAbsent {
 			continue
 		}
-		err = executor.chargePlanning(readers[i])
+		err = executor.chargeWork(workPerCatalogObject * policy.MeasureSource(current))
+		if err == nil && target != nil && !policy.HasSameIndexes(current, target) {
+			err = executor.chargePlanning(readers[i])
+		}
 		if err == nil && policy.DescribeBrokenPin(readers[i], current, target, executor.catalog.FindSchema) != "" {
 			err = newSchemaAbort("a policy reads a table, column or index that would be dropped, renamed or converted").withTable(readers[i].ID)
 		}

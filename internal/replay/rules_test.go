@@ -164,6 +164,21 @@ func TestHandmadeSchemaChangeCannotBreakARule(t *testing.T) {
 	ledger.RequireCommitted(ledger.RunCommands(1, txbody.DropTable{Table: findSchema(ledger, "items").ID}, txbody.DropTable{Table: bookings.ID}))
 }
 
+func TestAbsentSourcesCostTheNamedTableNothing(t *testing.T) {
+	ledger, items := newPolicyLedger(t, table.Policy{})
+	measureAlteration := func() uint64 {
+		before := readUsage(t, ledger, 1).Work
+		ledger.RunCommands(1, newAlter(t, items, addUniqueIndex), txbody.DropTable{Table: 1})
+		return readUsage(t, ledger, 1).Work - before
+	}
+	initialWork := measureAlteration()
+	squatter := setRule(t, ledger, newSchema("squatter"), policy.InsertCheck, "(SELECT quantity FROM items WHERE id = NEW.id) IN ("+strings.Repeat("1, ", 10_000)+"2)")
+	squatter.Policy.Sources[0].IsAbsent = true
+	ledger.CreateTable(2, squatter)
+	require.InDelta(t, initialWork, measureAlteration(), 1000)
+	ledger.RequireCommitted(ledger.RunCommands(1, txbody.DropTable{Table: items.ID}))
+}
+
 func TestJobFailsIfARulePinsItsColumnMeanwhile(t *testing.T) {
 	ledger := newJobLedger(t, 200)
 	position := startAlter(t, ledger, "items", convertToText)
@@ -302,5 +317,7 @@ func buildAlterationsAmongReaders(t testing.TB, ledger *replaytest.Ledger) *txbo
 	for index := range 20 {
 		ledger.CreateTable(1, setRule(t, ledger, newSchema(fmt.Sprint("reader", index)), policy.InsertCheck, rule.String()+"FALSE"))
 	}
-	return &txbody.Body{Commands: slices.Repeat([]txbody.Command{txbody.RenameTable{Table: wide.ID, Database: "trade", Name: "wide"}}, 5)}
+	// The last command aborts the transaction, so each copy plans all readers.
+	indexed := newAlter(t, wide, func(target *table.Schema) { target.AddIndex(table.Index{Name: "added", Columns: []table.ColumnID{2}}) })
+	return &txbody.Body{Commands: []txbody.Command{indexed, txbody.DropTable{Table: 1}}}
 }

@@ -77,35 +77,50 @@ func ResolveSource(schema *table.Schema, source *table.PolicySource, findSource 
 // BuildPlan chooses the indexes for a check of schema. The error is a *PlanError.
 func (check *Check) BuildPlan(schema *table.Schema, findSource SourceFinder) (*Plan, error) {
 	plan := &Plan{Check: check, schema: schema, queries: make([]query, len(check.subqueries))}
+	var ordinals [table.MaxPolicySources][]int
 	for position, planned := range check.subqueries {
-		source := &schema.Policy.Sources[planned.node.Slot]
+		sourceIndex := planned.node.Slot
+		source := &schema.Policy.Sources[sourceIndex]
 		plan.queries[position].subquery = planned
 		if source.IsAbsent {
 			continue
 		}
-		if reason := plan.planQuery(&plan.queries[position], source, ResolveSource(schema, source, findSource)); reason != "" {
+		read := ResolveSource(schema, source, findSource)
+		if read == nil {
+			return nil, &PlanError{check.Kind, source, fmt.Sprintf("reads the unknown table '%s'", source.Table)}
+		} else if ordinals[sourceIndex] == nil {
+			ordinals[sourceIndex] = resolveColumns(source, read)
+		}
+		if unknown := slices.Index(ordinals[sourceIndex], -1); unknown >= 0 {
+			return nil, &PlanError{check.Kind, source, fmt.Sprintf("reads the unknown column '%s' of table '%s'", source.Columns[unknown], read.Name)}
+		} else if reason := plan.planQuery(&plan.queries[position], read, ordinals[sourceIndex]); reason != "" {
 			return nil, &PlanError{check.Kind, source, reason}
 		}
-		plan.Size += MeasureSource(plan.queries[position].Schema)
+		plan.Size += MeasureSource(read)
 	}
 	return plan, nil
+}
+
+// resolveColumns returns the ordinal in schema of the visible column with exactly each name of source, or -1.
+func resolveColumns(source *table.PolicySource, schema *table.Schema) []int {
+	positions := make(map[string]int, len(source.Columns))
+	for position, name := range source.Columns {
+		positions[name] = position
+	}
+	ordinals := slices.Repeat([]int{-1}, len(source.Columns))
+	for ordinal := range schema.Columns {
+		if position, isRead := positions[schema.Columns[ordinal].Name]; isRead && !schema.Columns[ordinal].Hidden {
+			ordinals[position] = ordinal
+		}
+	}
+	return ordinals
 }
 
 // MeasureSource returns the number of columns and indexes that planning a subquery of a table examines.
 func MeasureSource(schema *table.Schema) int { return len(schema.Columns) + len(schema.Indexes) }
 
 // planQuery returns the reason of a PlanError, or "".
-func (plan *Plan) planQuery(planned *query, source *table.PolicySource, schema *table.Schema) string {
-	if schema == nil {
-		return fmt.Sprintf("reads the unknown table '%s'", source.Table)
-	}
-	ordinals := make([]int, len(source.Columns))
-	for position, name := range source.Columns {
-		ordinals[position] = slices.IndexFunc(schema.Columns, func(column table.Column) bool { return column.Name == name && !column.Hidden })
-		if ordinals[position] < 0 {
-			return fmt.Sprintf("reads the unknown column '%s' of table '%s'", name, schema.Name)
-		}
-	}
+func (plan *Plan) planQuery(planned *query, schema *table.Schema, ordinals []int) string {
 	conjuncts := planned.node.Operands[0].ListConjuncts()
 	equalities := planned.listEqualities(schema, ordinals, conjuncts)
 	planned.Access = chooseAccess(schema, equalities)

@@ -66,15 +66,17 @@ func DescribeBrokenPin(reader, current, target *table.Schema, findSource SourceF
 	case !source.HasName(target.Database, target.Name):
 		return "its name"
 	}
-	for _, name := range source.Columns {
-		ordinal := current.FindOrdinal(name)
+	for _, ordinal := range resolveColumns(source, current) {
 		if ordinal < 0 {
 			continue // The same transaction added the column and the reader.
 		}
 		from := &current.Columns[ordinal]
 		if to := target.GetColumn(from.ID); to == nil || to.Name != from.Name || !from.Type.CanWidenTo(&to.Type) {
-			return fmt.Sprintf("its column '%s'", name)
+			return fmt.Sprintf("its column '%s'", from.Name)
 		}
+	}
+	if HasSameIndexes(current, target) {
+		return ""
 	}
 	substitute := func(replacement *table.Schema) SourceFinder {
 		return func(database, name string) *table.Schema {
@@ -85,6 +87,13 @@ func DescribeBrokenPin(reader, current, target *table.Schema, findSource SourceF
 		}
 	}
 	return DescribeLostIndex(reader, reader, substitute(current), substitute(target))
+}
+
+// HasSameIndexes reports whether a subquery would choose the same index in both schemas.
+func HasSameIndexes(current, target *table.Schema) bool {
+	return slices.Equal(current.PrimaryKey, target.PrimaryKey) && slices.EqualFunc(current.Indexes, target.Indexes, func(from, to table.Index) bool {
+		return from.Unique == to.Unique && slices.Equal(from.Columns, to.Columns) && slices.Equal(from.PrefixLengths, to.PrefixLengths)
+	})
 }
 
 // DescribeLostIndex compares the plans of two schemas with the same checks. It returns "" unless a subquery of the
