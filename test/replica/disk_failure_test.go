@@ -19,6 +19,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
+	"github.com/vinterhall/vinterdb/internal/role/ordering"
 	"github.com/vinterhall/vinterdb/internal/role/replica"
 	"github.com/vinterhall/vinterdb/internal/role/verifier"
 	"github.com/vinterhall/vinterdb/proof"
@@ -28,7 +29,7 @@ import (
 func startNodeInProcess(t *testing.T, member cluster.Node, fileSystem vfs.FS) <-chan error {
 	config, err := nodeconfig.Load(member.ConfigFile)
 	require.NoError(t, err)
-	runRole := map[proof.Role]node.RoleFunc{proof.RoleReplica: replica.Run, proof.RoleVerifier: verifier.Run}[member.Role]
+	runRole := map[proof.Role]node.RoleFunc{proof.RoleReplica: replica.Run, proof.RoleVerifier: verifier.Run, proof.RoleLog: ordering.Run}[member.Role]
 	logger := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	result := make(chan error, 1)
 	var running sync.WaitGroup

@@ -1,12 +1,14 @@
 package replica_test
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -75,6 +77,32 @@ func TestNodeOnAFullDiskStopsWritingAndResumes(t *testing.T) {
 			require.Equal(t, "2", queryText(t, first, "SELECT COUNT(*) FROM notes"))
 		})
 	}
+}
+
+func TestLogOnAFullDiskRefusesWritesAndResumes(t *testing.T) {
+	network, disk := startOnSmallDisk(t, "log1")
+	network.WaitForStatus(replicaNames[0], isReady)
+	db := network.OpenDB(replicaNames[0])
+	disk.foreignBytes.Store(smallDiskBytes)
+	network.WaitForStatus("log1", func(status httpapi.Status) bool { return strings.Contains(status.Detail, "refusing transactions") })
+	// A commit that precedes the leader's status waits, so each attempt has its own connection.
+	clustertest.WaitUntil(t, func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := db.ExecContext(ctx, "REPLACE INTO notes VALUES (1, '')")
+		require.Error(t, err)
+		if sqlclient.GetErrorNumber(err) == 1637 && strings.Contains(err.Error(), "disks of too many log nodes") {
+			return nil
+		}
+		return err
+	})
+	require.False(t, network.WaitForStatus(replicaNames[0], isReady).Stale)
+
+	disk.foreignBytes.Store(0)
+	clustertest.WaitUntil(t, func() error {
+		_, err := db.Exec("REPLACE INTO notes VALUES (1, '')")
+		return err
+	})
 }
 
 func TestReplicaNodePrunesMoreHistoryThanItsDiskHolds(t *testing.T) {

@@ -41,6 +41,8 @@ const (
 	EventLeaderLost
 	// EventRejected reports that the submission with Event.ID will never be ordered.
 	EventRejected
+	// EventSpaceChanged reports that the same leader has changed the result of IsFull.
+	EventSpaceChanged
 )
 
 // Event is a notification from a Client.
@@ -65,14 +67,14 @@ type Config struct {
 
 // Client keeps a connection to every log node and sends submissions to the one that leads in the
 // highest term. There is no positive acknowledgement: the caller finds its submission in the ledger.
-// Between two events of other kinds, each submission is ordered in sequence or reported as
+// Between two changes of the leader, each submission is ordered in sequence or reported as
 // EventRejected. A Client is safe for concurrent use.
 type Client struct {
 	config Config
 	// eventMutex keeps events in the order of the changes that cause them. It is taken before mutex.
 	eventMutex sync.Mutex
-	// throttles is nil without a leader.
-	throttles atomic.Pointer[[]admission.Throttle]
+	// leaderStatus is nil without a leader.
+	leaderStatus atomic.Pointer[Status]
 
 	mutex      sync.Mutex
 	leader     *session
@@ -185,10 +187,16 @@ func (client *Client) ReportReplay(report admission.Report) {
 
 // ListThrottles returns the parties that the leader slows. It takes no lock, and the caller must not modify the list.
 func (client *Client) ListThrottles() []admission.Throttle {
-	if throttles := client.throttles.Load(); throttles != nil {
-		return *throttles
+	if status := client.leaderStatus.Load(); status != nil {
+		return status.Throttles
 	}
 	return nil
+}
+
+// IsFull reports whether the leader refuses transactions for lack of disk space. It takes no lock.
+func (client *Client) IsFull() bool {
+	status := client.leaderStatus.Load()
+	return status != nil && status.IsFull
 }
 
 // FindThrottle returns the leader's limit on party, if there is one. It takes no lock.
@@ -337,15 +345,17 @@ func (client *Client) applyStatus(source *session, status Status) {
 		source.wakeWriter()
 	case !status.IsLeader && client.leader == source:
 		client.leader, kind = nil, EventLeaderLost
-		client.throttles.Store(nil)
+		client.leaderStatus.Store(nil)
+	case client.leader == source && status.IsFull != client.IsFull():
+		kind = EventSpaceChanged
 	}
 	if client.leader == source {
-		client.throttles.Store(&status.Throttles)
+		client.leaderStatus.Store(&status)
 	}
 	client.mutex.Unlock()
 	if kind != 0 {
 		client.config.Logger.Info("log leadership changed",
-			"log_node", source.conn.Peer().Name, "is_leader", status.IsLeader, "term", status.Term)
+			"log_node", source.conn.Peer().Name, "is_leader", status.IsLeader, "is_full", status.IsFull, "term", status.Term)
 		client.config.OnEvent(Event{Kind: kind})
 	}
 }

@@ -38,6 +38,8 @@ var (
 	ErrNoLeader = errors.New("no log leader is available")
 	// ErrOverloaded is retryable after a delay.
 	ErrOverloaded = errors.New("the log is overloaded")
+	// ErrFull is retryable once the log's operator has freed space.
+	ErrFull = errors.New("the disks of too many log nodes are almost full")
 	// ErrNoMajority is retryable: replacing a log node now would stop the log until its successor has caught up.
 	ErrNoMajority = errors.New("too few of the remaining log nodes are running to form a majority")
 	// ErrInvalid is permanent.
@@ -48,7 +50,9 @@ var (
 type Status struct {
 	Term     uint64
 	IsLeader bool
-	// Throttles is immutable. It requires transport.RevisionFormat4.
+	// IsFull says that the leader refuses transactions for lack of disk space. It and Throttles, which is immutable,
+	// require transport.RevisionFormat4.
+	IsFull    bool
 	Throttles []admission.Throttle
 }
 
@@ -58,14 +62,14 @@ func (status Status) Encode(revision transport.Revision) []byte {
 	if revision < transport.RevisionFormat4 {
 		return payload
 	}
-	return admission.AppendThrottles(payload, status.Throttles)
+	return admission.AppendThrottles(canon.AppendBool(payload, status.IsFull), status.Throttles)
 }
 
 func decodeStatus(payload []byte, revision transport.Revision) (Status, error) {
 	reader := canon.NewReader(payload)
 	status := Status{Term: reader.ReadUvarint(), IsLeader: reader.ReadBool()}
 	if revision >= transport.RevisionFormat4 {
-		status.Throttles = admission.ReadThrottles(&reader)
+		status.IsFull, status.Throttles = reader.ReadBool(), admission.ReadThrottles(&reader)
 	}
 	return status, reader.Finish()
 }

@@ -187,7 +187,7 @@ func (server *ClientServer) handleProposal(session *clientSession, requestID uin
 func (service *logNode) WatchStatus() (logclient.Status, <-chan struct{}) {
 	changed := service.statusChanges.Changed()
 	status := service.status.Load()
-	return logclient.Status{Term: status.Term, IsLeader: status.AcceptsRequests, Throttles: service.listThrottles()}, changed
+	return logclient.Status{Term: status.Term, IsLeader: status.AcceptsRequests, IsFull: status.IsFull, Throttles: service.listThrottles()}, changed
 }
 
 func (service *logNode) listThrottles() []admission.Throttle { return *service.throttles.Load() }

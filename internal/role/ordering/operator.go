@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
+	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
@@ -81,6 +82,8 @@ func (service *logNode) buildStatus() httpapi.Status {
 		status.Detail = "no leader" + service.describeAwaitedVoters()
 	case checkpoint == nil || checkpoint.Term != core.Term:
 		status.Detail = "waiting for a checkpoint of the current term"
+	case core.IsFull:
+		status.Detail = "refusing transactions: " + logclient.ErrFull.Error()
 	case core.IsCatchingUp:
 		status.Detail = "catching up with the leader"
 	case core.IsJoining:

@@ -27,6 +27,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -240,6 +241,8 @@ func (service *logNode) handOverLeadership() {
 }
 
 func (service *logNode) ReadMonotonicClock() time.Duration { return time.Since(service.startTime) }
+
+func (service *logNode) ReadDiskLevel() diskspace.Level { return service.runtime.Disk.GetLevel() }
 
 func (service *logNode) ReadWallClock() proof.Timestamp {
 	return proof.NewTimestamp(service.runtime.Now())

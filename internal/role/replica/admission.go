@@ -49,7 +49,7 @@ func (admission *admission) AdmitWrite() error {
 		admission.fullDiskCount.Inc()
 		return sqlerror.NewError(sqlerror.CodeWriteRefused, "This node refuses writes because %v. Use another node of the party, or retry later", err)
 	}
-	err := admission.replica.submitter.checkThrottle()
+	err := admission.replica.submitter.checkLogCapacity()
 	if err != nil {
 		admission.throttledCount.Inc()
 	}

@@ -31,7 +31,7 @@ func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.Co
 	if r.isDraining.Load() {
 		return txn.CommitResult{}, txn.ErrStopping
 	}
-	if err := r.submitter.checkThrottle(); err != nil {
+	if err := r.submitter.checkLogCapacity(); err != nil {
 		r.refusedCount.Add(1)
 		return txn.CommitResult{}, err
 	}

@@ -111,6 +111,11 @@ func (s *submitter) requestProbe() { s.updateTracker(s.tracker.RequestProbe) }
 func (s *submitter) observeLoss() { s.updateTracker(func() { s.tracker.ObserveLoss(time.Now()) }) }
 
 func (s *submitter) handleLogEvent(event logclient.Event) {
+	if event.Kind != logclient.EventRejected {
+		for _, sender := range []*submitter{s, s.slotted} {
+			sender.updateTracker(func() { sender.tracker.SetPaused(s.log.IsFull()) })
+		}
+	}
 	switch event.Kind {
 	case logclient.EventLeaderChanged:
 		s.requestProbe()

@@ -68,6 +68,8 @@ func (node *Node) Submit(client Client, requestID uint64, submission proof.Submi
 			queued.reject(logclient.CodeNotLeader)
 		} else if err := queued.validate(membership); err != nil {
 			queued.rejectAsInvalid(err)
+		} else if !node.hasSpaceFor(&submission) {
+			queued.reject(logclient.CodeOverloaded)
 		} else if !node.leadership.queue.push(client.Peer().Party, len(membership.Parties), queued) {
 			node.overloadCount++
 			queued.reject(logclient.CodeOverloaded)
@@ -182,6 +184,10 @@ func (node *Node) takeSubmissions() []proof.Submission {
 		// Limits and keys can have changed since the submission was admitted.
 		if err := queued.validate(membership); err != nil {
 			queued.rejectAsInvalid(err)
+			return true
+		}
+		if !node.hasSpaceFor(&queued.submission) {
+			queued.reject(logclient.CodeOverloaded)
 			return true
 		}
 		if pacer.budgetUsedUntil-submissionBurst > node.now || totalWeight >= targetBatchBytes || !content.Add(&queued.submission, &membership.Limits) {

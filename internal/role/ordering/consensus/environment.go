@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -38,6 +39,8 @@ type Environment interface {
 	ReadMonotonicClock() time.Duration
 	// ReadWallClock returns the local time, which may be wrong and may jump.
 	ReadWallClock() proof.Timestamp
+	// ReadDiskLevel returns how full the disk of the Log is.
+	ReadDiskLevel() diskspace.Level
 	// Send may lose, delay, duplicate and reorder messages.
 	Send(destination proof.NodeID, message Message)
 	// SetPeers names the log nodes with which messages must be exchanged from now on.

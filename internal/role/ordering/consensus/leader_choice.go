@@ -51,6 +51,8 @@ func (node *Node) getOfferedRoundTrip() time.Duration {
 		measured = current // The leader must learn of such a change before the round ends.
 	}
 	switch {
+	case node.isDiskFull():
+		return offerOfFullNode
 	case measured == 0 || node.raft == nil || !node.mayCampaign():
 		return 0
 	case node.now < node.handovers.memoryEnd:

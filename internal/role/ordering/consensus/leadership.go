@@ -169,6 +169,7 @@ func (node *Node) tickLeader() {
 		leadership.unconfirmedTickCount++
 		node.requestConfirmation()
 		node.processRaftOutput()
+		node.handOverIfFull()
 	}
 }
 

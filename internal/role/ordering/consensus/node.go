@@ -169,7 +169,9 @@ type Status struct {
 	Leader proof.NodeID
 	// AcceptsRequests is set on a leader that is not handing over.
 	AcceptsRequests bool
-	IsRecovering    bool
+	// IsFull is set on a leader that refuses transactions for lack of disk space.
+	IsFull       bool
+	IsRecovering bool
 	// IsCatchingUp is set on a follower that has not recently reached a checkpoint of its leader.
 	IsCatchingUp bool
 	// IsJoining is set on an added node until the batch that ends the joint configuration has a checkpoint.
@@ -180,7 +182,7 @@ type Status struct {
 func (node *Node) Status() Status {
 	return Status{
 		Term: node.hardState.Term, Leader: node.election.leader,
-		AcceptsRequests: node.acceptsRequests(), IsRecovering: node.raft == nil,
+		AcceptsRequests: node.acceptsRequests(), IsFull: node.isLogFull(), IsRecovering: node.raft == nil,
 		IsCatchingUp: node.leadership == nil && node.now >= node.checkpoints.caughtUpUntil,
 		IsJoining:    node.isJoining(),
 	}

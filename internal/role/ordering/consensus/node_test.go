@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/proof"
@@ -29,6 +30,7 @@ type testNode struct {
 }
 
 func (*testNode) SetPeers([]proof.Node)                  {}
+func (*testNode) ReadDiskLevel() diskspace.Level         { return diskspace.Normal }
 func (*testNode) PublishHeartbeat(Heartbeat)             {}
 func (node *testNode) StartSync(HighWaterMark, bool)     { node.isSyncing = true }
 func (node *testNode) ReadMonotonicClock() time.Duration { return node.elapsed }

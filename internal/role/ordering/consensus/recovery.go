@@ -145,7 +145,7 @@ func (request fetchRequest) deliver(node *Node, sender proof.NodeID) {
 
 // deliver also uses a response that arrives after its timeout, so a slow link still makes progress.
 func (response *fetchResponse) deliver(node *Node, sender proof.NodeID) {
-	if node.raft != nil {
+	if node.raft != nil || !node.canStoreBatches(response.batches) {
 		return
 	}
 	recovery := &node.recovery

@@ -193,7 +193,7 @@ func (node *Node) stepRaft(message *raftpb.Message, signatures []headSignature) 
 }
 
 func (message *RaftMessage) deliver(node *Node, sender proof.NodeID) {
-	if node.raft == nil || message.epoch != node.getMembership().Epoch || !node.admitsRaftMessage(sender, message) {
+	if node.raft == nil || message.epoch != node.getMembership().Epoch || !node.admitsRaftMessage(sender, message) || !node.canStoreBatches(message.batches) {
 		return
 	}
 	if err := node.validateAppend(message); err != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
@@ -45,6 +46,10 @@ func listFaults() []fault {
 			}
 		}},
 		{"log node replacement", (*host).proposeReplacement},
+		{"full disk", func(h *host) {
+			h.diskLevel = drawElement(h.world, diskspace.Full, diskspace.FetchingStopped)
+			h.world.schedule(h.world.drawDuration(4*time.Second), func() { h.diskLevel = diskspace.Normal })
+		}},
 		{"origin restart", func(h *host) { drawElement(h.world, h.world.origins...).restart() }},
 		{"origin lag", func(h *host) {
 			drawElement(h.world, h.world.origins...).laggingUntil = h.world.now + h.world.drawDuration(2*time.Second)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
@@ -36,6 +37,7 @@ type host struct {
 	// syncedRoots holds the root of every log prefix that was ever durable on this host.
 	syncedRoots map[proof.Hash]bool
 
+	diskLevel                                          diskspace.Level
 	clockOffset, pausedUntil, syncDelay, timerDeadline time.Duration
 }
 
@@ -137,6 +139,8 @@ func (h *host) ReadWallClock() proof.Timestamp {
 	return proof.NewTimestamp(startTime.Add(h.world.now + h.clockOffset))
 }
 
+func (h *host) ReadDiskLevel() diskspace.Level { return h.diskLevel }
+
 // SetPeers does nothing, because the state machine itself ignores messages from other nodes.
 func (h *host) SetPeers([]proof.Node) {}
 
@@ -168,5 +172,6 @@ func (h *host) StartSync(mark consensus.HighWaterMark, storesMark bool) {
 }
 
 func (h *host) PublishHeartbeat(heartbeat consensus.Heartbeat) {
+	h.world.counts["heartbeats"]++
 	h.world.checker.inspectHeartbeat(h, heartbeat)
 }

@@ -77,6 +77,7 @@ func (o *origin) poll() {
 			o.leader = leader
 			o.tracker.RequestProbe()
 		}
+		o.tracker.SetPaused(o.leader != nil && o.leader.core.Status().IsFull)
 	}
 	if sendTime, isDue := o.tracker.GetSendTime(); isDue && o.leader != nil && !sendTime.After(o.readClock()) {
 		unsigned, leader := o.tracker.TakeSubmission(o.readClock(), w.genesis.Latest().Limits), o.leader

@@ -76,14 +76,14 @@ type sentSubmission[Waiter any] struct {
 type Tracker[Waiter any] struct {
 	config Config
 	// ledgerIncarnation is the node's incarnation at the newest replayed height, or 0.
-	ledgerIncarnation uint64
-	lastSequence      uint64
-	queue             []*Entry[Waiter]
-	sent              []sentSubmission[Waiter] // ascending sequences; none is empty
-	pendingCount      int
-	lastSendTime      time.Time
-	backoffEnd        time.Time
-	needsProbe        bool
+	ledgerIncarnation    uint64
+	lastSequence         uint64
+	queue                []*Entry[Waiter]
+	sent                 []sentSubmission[Waiter] // ascending sequences; none is empty
+	pendingCount         int
+	lastSendTime         time.Time
+	backoffEnd           time.Time
+	needsProbe, isPaused bool
 	// Each submission spends budgetInterval of the node's budget, which is used up to budgetUsedUntil.
 	budgetInterval  time.Duration
 	budgetUsedUntil time.Time
@@ -112,7 +112,7 @@ func (tracker *Tracker[Waiter]) GetQueueLength() int { return len(tracker.queue)
 
 // HasQueuedTransactions reports whether the next submission would carry transactions.
 func (tracker *Tracker[Waiter]) HasQueuedTransactions() bool {
-	return tracker.IsRegistered() && len(tracker.queue) > 0
+	return tracker.IsRegistered() && !tracker.isPaused && len(tracker.queue) > 0
 }
 
 // Enqueue adds entry, whose Transaction and Hash are set, or returns ErrQueueFull.
@@ -147,6 +147,9 @@ func (tracker *Tracker[Waiter]) remove(entry *Entry[Waiter]) {
 	entry.state = stateRemoved
 	tracker.pendingCount--
 }
+
+// SetPaused keeps the transactions queued, where a timeout has a certain result. Probes still settle the sent ones.
+func (tracker *Tracker[Waiter]) SetPaused(isPaused bool) { tracker.isPaused = isPaused }
 
 // SetBudgetInterval sets the least mean time between submissions, which is this node's share of the
 // network's submission budget.
@@ -186,6 +189,9 @@ func (tracker *Tracker[Waiter]) TakeSubmission(now time.Time, limits proof.Limit
 	}
 	tracker.lastSequence++
 	submission.Sequence = tracker.lastSequence
+	if tracker.isPaused {
+		return submission
+	}
 	entries := tracker.takeEntries(limits)
 	if len(entries) == 0 {
 		return submission
