@@ -12,8 +12,8 @@ const (
 	// pipelineWorkerCount allows one worker for each serial stage and three for preparing.
 	pipelineWorkerCount = 6
 	// maxPipelineLength and maxPipelineBytes bound the batches that have been read but not committed.
-	// Prefetched rows become outdated, so only batches that wait for the disk extend usualPipelineLength.
-	maxPipelineLength, usualPipelineLength = 128, 32
+	// Prepared batches leave the CPU cache and their rows become outdated, so only a slow disk extends usualPipelineLength.
+	maxPipelineLength, usualPipelineLength = 128, 12
 	maxPipelineBytes                       = 16 << 20
 	// maxUncommittedCount bounds the executed batches among them. A lookup may search each of those.
 	maxUncommittedCount = 4
@@ -92,9 +92,12 @@ func (stages *pipeline) canExecuteLargeBatch() bool {
 }
 
 func (stages *pipeline) canRead() bool {
-	length := stages.reading.height - stages.committing.height
+	maxLength := min(maxPipelineLength, usualPipelineLength+proof.Height(stages.replayer.loadingCount.Load()))
+	if stages.replayer.speculator.hasColdTables.Load() {
+		maxLength = maxPipelineLength
+	}
 	return !stages.reading.isRunning && stages.err == nil && !stages.isSourceDone &&
-		length < min(maxPipelineLength, usualPipelineLength+proof.Height(stages.replayer.loadingCount.Load())) && stages.byteCount < maxPipelineBytes
+		stages.reading.height-stages.committing.height < maxLength && stages.byteCount < maxPipelineBytes
 }
 
 func (stages *pipeline) isFinished() bool {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -39,6 +40,7 @@ type speculator struct {
 	lead  int
 	// toleratedStalls counts nanoseconds.
 	toleratedStalls *rate.Limiter
+	hasColdTables   atomic.Bool
 
 	mutex sync.Mutex
 	// batches has the prepared batches above finishedHeight, in order.
@@ -113,6 +115,7 @@ func (speculator *speculator) finishBatch(prepared *Prepared) (isUnused bool) {
 	speculator.finishedHeight, speculator.now, speculator.step = header.Height, header.Timestamp, nil
 	speculator.batches = slices.DeleteFunc(speculator.batches, func(batch *speculatedBatch) bool { return batch.prepared.Batch.Header.Height <= header.Height })
 	maps.DeleteFunc(speculator.coldTables, func(_ table.ID, expiry proof.Timestamp) bool { return expiry <= speculator.now })
+	speculator.hasColdTables.Store(len(speculator.coldTables) > 0)
 	speculator.startWorker()
 	return prepared.runningTaskCount == 0
 }
@@ -158,6 +161,7 @@ func (speculator *speculator) markColdTable(id table.ID) {
 		}
 	}
 	speculator.coldTables[id] = speculator.now.Add(coldTableLifetime)
+	speculator.hasColdTables.Store(true)
 }
 
 func (batch *speculatedBatch) getTasks() *taskList {
