@@ -158,11 +158,35 @@ func (requester *rowRequester) requestRow(id table.ID, key []byte, hint txbody.H
 
 func isValidKeyLength(key []byte) bool { return len(key) > 0 && len(key) <= table.MaxKeyLength }
 
-// prefetchSubmission starts loading a submission, which another core may have prepared, into the CPU cache.
-func prefetchSubmission(submission *preparedSubmission) {
-	const maxBodyCount, maxEncodedBytes = 8, 2048
-	cpucache.PrefetchBytes(submission.Encoded[:min(len(submission.Encoded), maxEncodedBytes)])
-	for i := range min(len(submission.bodies), maxBodyCount) {
-		cpucache.PrefetchValue(&submission.bodies[i])
+// prefetchSubmissions starts loading the submissions after the first, which another core may have prepared, into the CPU cache.
+// Each is one pointer further along than the next.
+func prefetchSubmissions(submissions []preparedSubmission) {
+	const maxBodyCount, maxElementCount, maxEncodedBytes = 8, 4, 2048
+	for distance := 1; distance < min(len(submissions), 4); distance++ {
+		submission := &submissions[distance]
+		bodies := submission.bodies[:min(len(submission.bodies), maxBodyCount)]
+		switch distance {
+		case 3:
+			cpucache.PrefetchValue(submission.Submission)
+			cpucache.PrefetchSlice(bodies)
+		case 2:
+			cpucache.PrefetchSlice(submission.Transactions[:len(bodies)])
+			for i := range bodies {
+				cpucache.PrefetchSlice(bodies[i].Tables[:min(len(bodies[i].Tables), maxElementCount)])
+				cpucache.PrefetchSlice(bodies[i].derivedRows[:min(len(bodies[i].derivedRows), maxElementCount)])
+			}
+		default:
+			cpucache.PrefetchBytes(submission.Encoded[:min(len(submission.Encoded), maxEncodedBytes)])
+			for i := range bodies {
+				body := &bodies[i]
+				cpucache.PrefetchBytes(body.idempotencyKey.BucketRowKey)
+				for j := range min(len(body.Tables), maxElementCount) {
+					cpucache.PrefetchSlice(body.Tables[j].Writes[:min(len(body.Tables[j].Writes), maxElementCount)])
+				}
+				for j := range min(len(body.derivedRows), maxElementCount) {
+					cpucache.PrefetchBytes(body.derivedRows[j].entries)
+				}
+			}
+		}
 	}
 }

@@ -191,7 +191,7 @@ func (replayer *Replayer) computeOutcomes(prepared *Prepared, result *Result) (o
 	result.SubmissionDurations = make([]time.Duration, len(prepared.submissions))
 	startTime, elapsed := time.Now(), time.Duration(0)
 	for i := range prepared.submissions {
-		prefetchSubmission(&prepared.submissions[min(i+1, len(prepared.submissions)-1)])
+		prefetchSubmissions(prepared.submissions[i:])
 		if outcomes, err = executor.executeSubmission(outcomes, &prepared.submissions[i], result.Submissions[i]); err != nil {
 			return nil, err
 		}

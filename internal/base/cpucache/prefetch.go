@@ -14,7 +14,14 @@ const LineBytes = 64
 // PrefetchValue starts loading *value into the CPU cache.
 func PrefetchValue[T any](value *T) { prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
-// PrefetchBytes starts loading data into the CPU cache.
+// PrefetchSlice starts loading elements into the CPU cache.
+func PrefetchSlice[T any](elements []T) {
+	if len(elements) > 0 {
+		prefetchRange(unsafe.Pointer(&elements[0]), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+	}
+}
+
+// PrefetchBytes is PrefetchSlice for bytes.
 func PrefetchBytes(data []byte) {
 	prefetchRange(unsafe.Pointer(unsafe.SliceData(data)), uintptr(len(data)))
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -57,6 +58,14 @@ func ReserveElements[T any](elements []T, count int) []T {
 func (log *entryLog) append(key []byte, write int, mask Mask) {
 	log.keys = append(ReserveElements(log.keys, len(key)), key...)
 	log.entries = append(ReserveElements(log.entries, 1), logEntry{keyEnd: len(log.keys), write: uint32(write), presence: mask.Presence, columns: mask.Columns})
+	// A batch appends to more logs in turn than the CPU follows by itself.
+	const cacheLineBytes, entriesPerLine = 64, 2
+	if next := len(log.keys) + cacheLineBytes; next < cap(log.keys) {
+		cpucache.PrefetchValue(&log.keys[:next+1][next])
+	}
+	if next := len(log.entries) + 2*entriesPerLine; next < cap(log.entries) {
+		cpucache.PrefetchValue(&log.entries[:next+1][next])
+	}
 }
 
 // reserveRepetitions makes room for count times the entries of the last write, unless their keys are unusually long.
