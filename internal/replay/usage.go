@@ -21,6 +21,8 @@ const DetailStorageQuota = "max_party_mib_per_hour"
 type usageMeter struct {
 	catalog.NetworkUsage
 	isLoaded, isChanged bool
+	// recent is nil or the element of Parties that was used last.
+	recent *catalog.PartyUsage
 }
 
 // countWrittenBytes returns the length of the new row, without the values that it shares with the old one.
@@ -49,7 +51,10 @@ func (executor *executor) updateUsage(party proof.PartyID) *catalog.PartyUsage {
 		usage.isChanged = true
 		usage.AdvanceTime(executor.header.Timestamp, executor.membership.Limits.GetPartyBytesPerHour())
 	}
-	return usage.GetOrAddParty(party)
+	if usage.recent == nil || usage.recent.Party != party {
+		usage.recent = usage.GetOrAddParty(party)
+	}
+	return usage.recent
 }
 
 // checkStorageQuota aborts if party is above its quota. One transaction or job step can overdraw it.

@@ -130,7 +130,7 @@ func (writer *Writer) isUnchangedSinceBase(target *tableStore, schema *table.Sch
 
 // PrepareScan does the waiting that Scan would do for bounds, and for any range within them.
 func (writer *Writer) PrepareScan(id table.ID, schema *table.Schema, bounds Range) error {
-	if target := writer.store.tables[id]; target == nil || writer.isUnchangedSinceBase(target, schema, &bounds) {
+	if target := writer.findTable(id); target == nil || writer.isUnchangedSinceBase(target, schema, &bounds) {
 		return nil
 	}
 	return writer.WaitForPrevious()

@@ -90,7 +90,7 @@ func (writer *Writer) AdoptRows(prefetcher *Prefetcher) error {
 
 // GetLoaded is Get if that needs no lookup in the store. Otherwise isLoaded is false.
 func (writer *Writer) GetLoaded(id table.ID, key []byte) (row Row, isLoaded bool) {
-	target := writer.store.tables[id]
+	target := writer.findTable(id)
 	if target == nil {
 		return Row{}, true
 	}

@@ -36,22 +36,33 @@ type slotTable struct {
 	buckets []slotBucket
 	slots   []keySlot
 	keys    []byte
-	// recentIndex is the slot that was last used. Only the batch's own Writer accesses it.
-	recentIndex int
+	// recentIndex is where the batch has arrived, and lastIndex the slot that it last used. Only its own Writer accesses them.
+	recentIndex, lastIndex int
 }
 
 // hashKey uses a random seed, so a party cannot choose colliding keys.
 func (target *tableStore) hashKey(key []byte) uint32 { return uint32(maphash.Bytes(target.seed, key)) }
 
-// findNearbySlot returns the slot of key if it is the last one used or the next. A batch mostly uses its keys in
-// the order in which it requested them, and the hash table of a large one does not fit the CPU cache.
+const maxNearbyDistance = 5
+
+// findNearbySlot returns the slot of key if it is the next or one of the last few. A batch mostly uses its keys in the order in
+// which it requested them, and then writes them. The hash table of a large one does not fit the CPU cache.
 func (slots *slotTable) findNearbySlot(target *tableStore, key []byte) *keySlot {
-	for index := min(slots.recentIndex+1, len(slots.slots)-1); index >= slots.recentIndex; index-- {
+	for index := min(slots.recentIndex+1, len(slots.slots)-1); index >= max(0, slots.recentIndex-maxNearbyDistance); index-- {
 		if slot := &slots.slots[index]; slot.table == target && bytes.Equal(slot.key, key) {
 			return slot
 		}
 	}
 	return nil
+}
+
+// advanceTo records the use of a slot. An earlier one, such as that of a hot key, moves recentIndex back only if it
+// continues a sequence.
+func (slots *slotTable) advanceTo(index int) {
+	if index > slots.recentIndex || index < slots.recentIndex-maxNearbyDistance && index == slots.lastIndex+1 {
+		slots.recentIndex = index
+	}
+	slots.lastIndex = index
 }
 
 // findSlot returns the slot of key, or nil.
@@ -111,6 +122,7 @@ func (slots *slotTable) fillBucket(slotIndex int) {
 func (slots *slotTable) reset() {
 	slotCount := len(slots.slots)
 	clear(slots.slots)
+	slots.recentIndex, slots.lastIndex = 0, 0
 	slots.slots, slots.keys = slots.slots[:0], slots.keys[:0]
 	slots.reserveSlots(slotCount)
 }

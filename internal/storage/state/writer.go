@@ -41,8 +41,9 @@ type Writer struct {
 	catalog *catalog.Catalog
 	buffers *batchBuffers // nil once the batch has ended.
 	// base is the newest snapshot at Begin, and previous has the batches above it, oldest first.
-	base     *Snapshot
-	previous []*batchBuffers
+	base         *Snapshot
+	previous     []*batchBuffers
+	recentTables [16]recentTable
 
 	hasWritten, holdsWriteMutex, isSealed bool
 }
@@ -100,6 +101,21 @@ func (writer *Writer) WaitForPrevious() error {
 	return store.Err()
 }
 
+// recentTable caches an element of Store.tables. The zero value is right, because no table has the ID 0.
+type recentTable struct {
+	id    table.ID
+	table *tableStore
+}
+
+// findTable returns nil for a table without versions.
+func (writer *Writer) findTable(id table.ID) *tableStore {
+	recent := &writer.recentTables[id%table.ID(len(writer.recentTables))]
+	if recent.id != id {
+		*recent = recentTable{id, writer.store.tables[id]}
+	}
+	return recent.table
+}
+
 // Height returns the height of the batch.
 func (writer *Writer) Height() proof.Height { return writer.height }
 
@@ -113,9 +129,10 @@ func (writer *Writer) SetCatalog(changed *catalog.Catalog) { writer.catalog = ch
 // and each one that begins before its Commit, has ended. The secondary indexes of schema, which may be nil,
 // are exactly those that have an entry for the row. It may also be nil if no entry changes.
 func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof.VersionIndex, error) {
-	target := writer.store.tables[id]
+	target := writer.findTable(id)
 	if target == nil {
 		target = writer.store.addTable(tableManifest{id: id}, tablePruning{})
+		clear(writer.recentTables[:])
 	}
 	writer.hasWritten = true
 	slot, err := writer.getLoadedSlot(target, write.Key)
@@ -148,7 +165,7 @@ func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof
 
 // BackfillIndex adds the entry of a row, as returned by Get or Scan, to an index that is being built.
 func (writer *Writer) BackfillIndex(schema *table.Schema, indexID table.IndexID, row Row) error {
-	target, index := writer.store.tables[schema.ID], schema.GetIndex(indexID)
+	target, index := writer.findTable(schema.ID), schema.GetIndex(indexID)
 	if target == nil || index == nil || indexID == table.PrimaryIndex {
 		return fmt.Errorf("backfill table=%d: no rows, or no secondary index=%d", schema.ID, indexID)
 	}

@@ -31,7 +31,7 @@ func (writer *Writer) getSlot(target *tableStore, key []byte) *keySlot {
 	if slot == nil {
 		slot = writer.findOrAddSlot(target, key)
 	}
-	writer.buffers.slots.recentIndex = int(slot.index)
+	writer.buffers.slots.advanceTo(int(slot.index))
 	return slot
 }
 
@@ -64,7 +64,7 @@ func (writer *Writer) getLoadedSlot(target *tableStore, key []byte) (*keySlot, e
 
 // Request queues a lookup for Prefetch, of a key that the batch may read or write. It copies key.
 func (writer *Writer) Request(id table.ID, key []byte, hint Hint) {
-	if target := writer.store.tables[id]; target != nil && !target.isDiscarded() {
+	if target := writer.findTable(id); target != nil && !target.isDiscarded() {
 		writer.getSlot(target, key).addHint(hint, writer.base.VersionCount(id))
 	}
 }
@@ -266,7 +266,7 @@ func (reader *versionReader) followHint(key []byte, index uint64) (found bool, e
 
 // Get returns the row with the given primary key, with this batch's writes.
 func (writer *Writer) Get(id table.ID, key []byte) (row Row, found bool, err error) {
-	target := writer.store.tables[id]
+	target := writer.findTable(id)
 	if target == nil {
 		return Row{}, false, nil
 	}
@@ -300,7 +300,7 @@ func (writer *Writer) ScanVersions(id table.ID, bounds Range) *Iterator {
 }
 
 func (writer *Writer) openIterator(id table.ID, schema *table.Schema, bounds Range, includesTombstones bool) *Iterator {
-	target := writer.store.tables[id]
+	target := writer.findTable(id)
 	if target == nil {
 		return &Iterator{}
 	}
