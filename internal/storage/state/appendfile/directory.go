@@ -42,14 +42,14 @@ type Directory struct {
 	loads blockLoads
 
 	mutex   sync.Mutex         // Guards handles.
-	handles map[handleKey]*handle // nil after Close.
+	handles map[string]*handle // nil after Close.
 }
 
 // NewDirectory uses the existing directory at path. Flushed blocks in memory grow on demand up to cacheBytes.
 func NewDirectory(fileSystem vfs.FS, path string, cacheBytes int64) *Directory {
 	retainedBytes := cacheBytes / 4
 	return &Directory{
-		fileSystem: fileSystem, path: path, handles: map[handleKey]*handle{}, loads: blockLoads{running: map[blockKey]*blockLoad{}},
+		fileSystem: fileSystem, path: path, handles: map[string]*handle{}, loads: blockLoads{running: map[blockKey]*blockLoad{}},
 		cache: newBlockCache(cacheBytes - retainedBytes), retained: retention{maxBlockCount: uint64(retainedBytes / BlockSize)},
 	}
 }

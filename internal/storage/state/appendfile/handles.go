@@ -9,24 +9,12 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 )
 
 // maxOpenHandles bounds the idle file descriptors of a Directory, whatever the number of its files.
 const maxOpenHandles = 512
-
-// maxRandomReadBytes separates the reads of single records from those of a sequential reader.
-const maxRandomReadBytes = 5 * BlockSize
-
-// handleKey gives a file a second descriptor for random reads, for which the kernel reads nothing ahead. It would
-// otherwise take a read next to a cached page for the start of a scan.
-type handleKey struct {
-	name     string
-	isRandom bool
-}
 
 // handle is an open file. No lock is held while it is read, so one slow read delays no other.
 type handle struct {
@@ -67,7 +55,7 @@ func (directory *Directory) ReopenFiles() {
 // readAt fills destination from the named file.
 func (directory *Directory) readAt(name string, destination []byte, offset uint64) error {
 	directory.readCount.Add(1)
-	file, err := directory.acquireHandle(handleKey{name, len(destination) <= maxRandomReadBytes})
+	file, err := directory.acquireHandle(name)
 	if err == nil {
 		var length int
 		if length, err = file.ReadAt(destination, int64(offset)); length == len(destination) {
@@ -87,7 +75,7 @@ func (directory *Directory) readAt(name string, destination []byte, offset uint6
 }
 
 // acquireHandle adds a reader to the result.
-func (directory *Directory) acquireHandle(key handleKey) (*handle, error) {
+func (directory *Directory) acquireHandle(name string) (*handle, error) {
 	var evicted []*handle
 	defer func() { closeHandles(evicted...) }()
 	directory.mutex.Lock()
@@ -95,23 +83,20 @@ func (directory *Directory) acquireHandle(key handleKey) (*handle, error) {
 	if directory.handles == nil {
 		return nil, fs.ErrClosed
 	}
-	if directory.handles[key] == nil {
-		reader, err := directory.Archive.OpenEither(directory.fileSystem, directory.fileSystem.PathJoin(directory.path, key.name))
+	if directory.handles[name] == nil {
+		reader, err := directory.Archive.OpenEither(directory.fileSystem, directory.fileSystem.PathJoin(directory.path, name))
 		if err != nil {
 			return nil, err
 		}
-		if file, isLocal := reader.(vfs.File); isLocal && key.isRandom {
-			vfs.RandomReadsOption.Apply(file)
-		}
-		for otherKey, other := range directory.handles {
+		for otherName, other := range directory.handles {
 			if len(directory.handles) < maxOpenHandles {
 				break
 			}
 			evicted = append(evicted, other)
-			delete(directory.handles, otherKey)
+			delete(directory.handles, otherName)
 		}
-		directory.handles[key] = &handle{Reader: reader}
+		directory.handles[name] = &handle{Reader: reader}
 	}
-	directory.handles[key].readers.Add(1)
-	return directory.handles[key], nil
+	directory.handles[name].readers.Add(1)
+	return directory.handles[name], nil
 }
