@@ -86,7 +86,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 
 	r.Allocator = autoincrement.NewAllocator(ledgerCounters{r})
 	r.verifier = r.partyNode.Verifier
-	r.submitter = newSubmitter(runtime)
+	r.submitter = newSubmitter(runtime, r.getQueueDelay)
 	r.leases = lease.NewClient(runtime.Endpoint, r.submitter.log.GetLeader)
 	r.scheduler = contention.NewScheduler(contention.Config{Self: runtime.Self.ID, Leader: r.leases, WaitForHeight: r.WaitForHeight})
 	r.siblings = sibling.NewGroup(sibling.Config{

@@ -88,7 +88,7 @@ func (r *replica) serveSQL(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.runtime.RegisterGauge("sql_queue_delay_seconds", "Time for which the oldest new transaction has waited for a core.", func() float64 { return server.GetQueueDelay().Seconds() })
+	r.runtime.RegisterGauge("sql_queue_delay_seconds", "Time for which the oldest new transaction has waited for a core.", func() float64 { return r.getQueueDelay().Seconds() })
 	r.runtime.RegisterGauge("waiting_low_priority_tasks", "Handshakes and long statements that wait for an idle core.", func() float64 { return float64(scheduler.CountWaitingTasks()) })
 	r.runtime.RegisterGauge("withdrawal", "1 while this slow node has left the commit path, and 2 while it also moves its clients to its siblings.", func() float64 {
 		return float64(r.siblings.GetWithdrawal())
@@ -97,10 +97,15 @@ func (r *replica) serveSQL(ctx context.Context) error {
 	return server.Serve(ctx)
 }
 
-func (r *replica) getLoad() (load sibling.Load) {
+func (r *replica) getQueueDelay() time.Duration {
 	if server := r.server.Load(); server != nil {
-		load.QueueDelay = server.GetQueueDelay()
+		return server.GetQueueDelay()
 	}
+	return 0
+}
+
+func (r *replica) getLoad() sibling.Load {
+	load := sibling.Load{QueueDelay: r.getQueueDelay()}
 	nextHeight := r.applied.Load().height + 1
 	if arrivalTime, found := r.partyNode.Subscriber.FindArrivalTime(nextHeight); found {
 		load.ReplayDelay = time.Since(arrivalTime)

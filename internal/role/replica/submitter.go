@@ -20,6 +20,8 @@ const (
 	maxPendingTransactions = 16384
 	// activityPeriod is the period over which the nodes that share the submission budget are counted.
 	activityPeriod = 500 * time.Millisecond
+	// The mean time between submissions is at least 1/queueDelayDivisor of the SQL queue's delay, up to maxSaturatedInterval.
+	queueDelayDivisor, maxSaturatedInterval = 4, 8 * time.Millisecond
 	// slotSubmissionInterval is the least mean time between submissions that wait for a write slot anyway.
 	slotSubmissionInterval = 10 * time.Millisecond
 )
@@ -28,9 +30,10 @@ type pendingCommit = submit.Entry[commitWaiter]
 
 // submitter runs a submit.Tracker against the log.
 type submitter struct {
-	runtime *node.Runtime
-	log     *logclient.Client
-	wake    chan struct{}
+	runtime       *node.Runtime
+	log           *logclient.Client
+	wake          chan struct{}
+	getQueueDelay func() time.Duration
 	// slotted runs the sequence that the leader orders in write slots. Its own field is nil.
 	slotted *submitter
 
@@ -47,8 +50,8 @@ type submitter struct {
 	periodStart     time.Time
 }
 
-func newSubmitter(runtime *node.Runtime) *submitter {
-	s := &submitter{runtime: runtime, wake: make(chan struct{}, 1), activeNodes: map[proof.NodeID]struct{}{}}
+func newSubmitter(runtime *node.Runtime, getQueueDelay func() time.Duration) *submitter {
+	s := &submitter{runtime: runtime, getQueueDelay: getQueueDelay, wake: make(chan struct{}, 1), activeNodes: map[proof.NodeID]struct{}{}}
 	config := submit.Config{
 		Node: runtime.Self.ID, Incarnation: rand.Uint64() | 1,
 		MaxPendingTransactions: maxPendingTransactions,
@@ -99,11 +102,12 @@ func (s *submitter) addQueueTime(now time.Time) {
 	s.lastUpdateTime = now
 }
 
-// shareBudget paces the node so that all active nodes together stay within the network's budget.
+// shareBudget paces the node so that all active nodes together stay within the network's budget. A node whose
+// requests wait for a core also sends less often, because each submission and its batch cost it the time of several transactions.
 func (s *submitter) shareBudget() {
 	nodeCount := max(1, s.activeNodeCount, len(s.activeNodes))
 	budget := s.runtime.Endpoint.Membership().Limits.SubmissionsPerSecond
-	s.tracker.SetBudgetInterval(time.Duration(nodeCount) * time.Second / time.Duration(budget))
+	s.tracker.SetBudgetInterval(max(time.Duration(nodeCount)*time.Second/time.Duration(budget), min(s.getQueueDelay()/queueDelayDivisor, maxSaturatedInterval)))
 }
 
 func (s *submitter) requestProbe() { s.updateTracker(s.tracker.RequestProbe) }
