@@ -62,8 +62,9 @@ func (s session) runStatements(ctx context.Context, hintedKey string, run func(*
 	transaction, hasSucceeded := &Transaction{session: s, hints: sqlclient.Hints{Key: hintedKey, StartsTransaction: true}}, false
 	defer func() {
 		if !hasSucceeded { // also after a panic in run
-			_ = transaction.finishStatement()
-			s.rollBack(ctx)
+			if failure := transaction.finishStatement(); !sqlclient.IsShed(failure) {
+				s.rollBack(ctx)
+			}
 		}
 	}()
 	err := run(transaction)

@@ -32,7 +32,7 @@ type costlyAdmission struct{}
 
 func (costlyAdmission) AdmitTransaction(isOverdue bool) error {
 	if isOverdue {
-		return sqlerror.NewError(sqlerror.CodeOverloaded, "overloaded")
+		return &sqlerror.Error{Code: sqlerror.CodeOverloaded, HasRolledBack: true}
 	}
 	for start := time.Now(); time.Since(start) < time.Millisecond; {
 	}
@@ -61,7 +61,7 @@ func TestStandingQueueShedsNewTransactionsOnly(t *testing.T) {
 	for _, conn := range flood {
 		clients.Go(func() {
 			for ctx.Err() == nil {
-				if _, err := conn.Exec("SELECT * FROM items"); sqlclient.GetErrorNumber(err) == uint16(sqlerror.CodeOverloaded) {
+				if _, err := conn.Exec("SELECT * FROM items"); sqlclient.IsShed(err) {
 					refusalCount.Add(1)
 				}
 			}

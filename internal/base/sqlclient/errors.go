@@ -47,6 +47,12 @@ func ClassifyError(err error) ErrorClass {
 	return Permanent
 }
 
+// IsShed reports whether an overloaded node has refused to start a transaction, so that it needs no ROLLBACK.
+func IsShed(err error) bool {
+	serverError, isServerError := errors.AsType[*mysql.MySQLError](err)
+	return isServerError && serverError.Number == 1637 && string(serverError.SQLState[:]) == "40000"
+}
+
 // GetErrorNumber returns the MySQL error number in err, or 0 if the server did not send err.
 func GetErrorNumber(err error) uint16 {
 	if serverError, ok := errors.AsType[*mysql.MySQLError](err); ok {

@@ -99,9 +99,12 @@ func (c *Conn) SetHints(hints Hints) error {
 	return nil
 }
 
+// DiscardHints drops the hints that no statement has applied.
+func (c *Conn) DiscardHints() { c.hints = Hints{} }
+
 // Rollback ends the transaction, and discards the hints that no statement has applied.
 func (c *Conn) Rollback() error {
-	c.hints = Hints{}
+	c.DiscardHints()
 	_, err := c.Exec("ROLLBACK")
 	return err
 }

@@ -148,6 +148,10 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 			break
 		}
 		class := sqlclient.ClassifyError(err)
+		if sqlclient.IsShed(err) && c.isInTransaction {
+			c.isInTransaction = false
+			c.conn.DiscardHints()
+		}
 		switch {
 		case errors.Is(err, errNothingToDo):
 			result.emptyCount++

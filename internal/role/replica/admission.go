@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/vinterhall/vinterdb/internal/base/priority"
@@ -10,8 +12,8 @@ import (
 
 var (
 	// errOverloaded is built once, because an overloaded node sends it more often than any other reply.
-	errOverloaded = sqlerror.NewError(sqlerror.CodeOverloaded,
-		"This node is overloaded: new transactions wait for over %v. The statement did not run; back off and retry", priority.MaxQueueDelay)
+	errOverloaded = &sqlerror.Error{Code: sqlerror.CodeOverloaded, HasRolledBack: true, Message: fmt.Sprintf(
+		"This node is overloaded: new transactions wait for over %v. The transaction did not start; back off and retry", priority.MaxQueueDelay)}
 	errSlowNode = sqlerror.NewError(sqlerror.CodeWriteRefused, "This node is slower than the party's other nodes, and closes the connection. Nothing ran; connect to another node")
 )
 

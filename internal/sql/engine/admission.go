@@ -14,7 +14,8 @@ import (
 type Admission interface {
 	// CheckClients returns an error while the node's clients must move to its siblings.
 	CheckClients() error
-	// AdmitTransaction precedes the first statement of a transaction. isOverdue is wire.Conn.IsOverdue.
+	// AdmitTransaction precedes the first statement of a transaction. isOverdue is wire.Conn.IsOverdue. A refusal
+	// leaves no transaction open, which saves the client a ROLLBACK.
 	AdmitTransaction(isOverdue bool) error
 	// AdmitWrite precedes the first statement of a transaction that writes rows.
 	AdmitWrite() error
@@ -32,6 +33,7 @@ func (session *Session) admitStatement(statement *parse.Statement) error {
 	}
 	if !session.isAdmitted && session.startsTransaction(statement) {
 		if err := admission.AdmitTransaction(session.conn.IsOverdue()); err != nil {
+			session.abandonTransaction(statement)
 			return err
 		}
 		session.isAdmitted, session.hasRunTransaction = true, true
@@ -41,6 +43,16 @@ func (session *Session) admitStatement(statement *parse.Statement) error {
 		return admission.AdmitWrite()
 	}
 	return nil
+}
+
+// abandonTransaction undoes what hints or pipelined statements have done for the transaction that statement would start.
+func (session *Session) abandonTransaction(statement *parse.Statement) {
+	if isRowWrite(statement.Tree) {
+		session.idempotency = idempotencyState{}
+	}
+	if session.isExplicit {
+		session.Rollback()
+	}
 }
 
 // startsTransaction is false for health checks, for the setup of a session, and for the statements with which an
@@ -75,7 +87,8 @@ func assignsIdempotencyKey(assignment *ast.SetVarExpr) bool {
 
 // updateAdmission runs at the end of every statement.
 func (session *Session) updateAdmission() {
-	session.isAdmitted = session.transaction != nil || session.isAdmitted && (session.isExplicit || session.idempotency.key != "")
+	holdsLocks := session.holdsReadLocks || session.holdsWriteLocks
+	session.isAdmitted = session.transaction != nil || holdsLocks || session.isAdmitted && (session.isExplicit || session.idempotency.key != "")
 	session.conn.SetPriority(session.isAdmitted)
 	session.process.isPinned.Store(!session.isMovable() || session.isExplicit || session.idempotency.key != "")
 }

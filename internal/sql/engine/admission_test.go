@@ -119,3 +119,19 @@ func TestMovingClientsLoseNoTransactionAndNoLock(t *testing.T) {
 	require.Error(t, writer.conn.PingContext(t.Context()))
 	locker.requireResult("1", "SELECT COUNT(*) FROM items")
 }
+
+func TestShedStatementEndsTheTransactionAndKeyOfItsHints(t *testing.T) {
+	client, admission := connectToSheddingServer(t)
+	for id, text := range []string{
+		"SELECT /*+ START_TRANSACTION() IDEMPOTENCY_KEY('k') */ * FROM items", "DELETE /*+ START_TRANSACTION() IDEMPOTENCY_KEY('k') */ FROM items",
+		"DELETE /*+ IDEMPOTENCY_KEY('k') */ FROM items", "BEGIN /*+ IDEMPOTENCY_KEY('k') */",
+	} {
+		admission.isShedding.Store(true)
+		client.requireResult(refused, text)
+		admission.isShedding.Store(false)
+		client.requireResult("affected 1", "INSERT INTO items VALUES (?, 0)", id)
+		client.requireResult("affected 0", "ROLLBACK")
+	}
+	client.requireResult("4", "SELECT COUNT(*) FROM items")
+	client.requireResult("affected 4", "DELETE /*+ IDEMPOTENCY_KEY('k') */ FROM items")
+}

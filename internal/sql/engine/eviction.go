@@ -11,7 +11,7 @@ const minEvictedIdleDuration = time.Second
 
 // isMovable reports whether closing the connection between statements loses no transaction and no lock.
 func (session *Session) isMovable() bool {
-	return !session.isAdmitted && session.locks.holder == nil && !session.holdsWriteLocks && !session.holdsReadLocks
+	return !session.isAdmitted && session.locks.holder == nil
 }
 
 // evictSession refuses statement and closes the connection, if the node's clients must move to its siblings. A session

@@ -244,6 +244,16 @@ func (code Code) SQLState() string {
 type Error struct {
 	Code    Code
 	Message string
+	// HasRolledBack tells the client, for a code that does not imply it, that no transaction is open.
+	HasRolledBack bool
+}
+
+// SQLState returns the SQLSTATE of the code, or that of the class "transaction rollback".
+func (err *Error) SQLState() string {
+	if err.HasRolledBack {
+		return "40000"
+	}
+	return err.Code.SQLState()
 }
 
 // NewError returns an Error with a formatted message.

@@ -20,7 +20,7 @@ func (conn *Conn) writeError(err error) {
 	conn.beginPacket()
 	conn.output = appendFixed(append(conn.output, markerError), uint64(clientError.Code), 2)
 	if conn.hasCapability(clientProtocol41) {
-		conn.output = append(append(conn.output, '#'), clientError.Code.SQLState()...)
+		conn.output = append(append(conn.output, '#'), clientError.SQLState()...)
 	}
 	message, _ := conn.ResultEncoding.encodeText(clientError.Message[:min(len(clientError.Message), maxMessageSize)])
 	conn.output = append(conn.output, message...)
