@@ -52,3 +52,7 @@ The machines committed 50,196 and 46,723 tx/s.
   send no heartbeat polls or reports and share a few tunnels, which is the likely reason why they did not show it. No run isolated that.
 - **The leader was the most starved log node**, with 1.7 and 2.9 cores of steal time. A follower with 0.03 and 0.3 never took over.
 - **The last machines were slow ones that kept their clients.** Seven of the last eight had 1.4 to 2.6 cores of steal time in the `trade` run. The last had a p50 of 5 s beside two healthier siblings.
+
+## With admission, one fetcher per party and checkpoints at the followers
+
+**Question.** What do the choice of the leader, the removed hop, one copy per party and moving a slow node's work gain with 160 real nodes? Do 13 parties that are cut off for 25 s affect the others, and how soon do they commit again?

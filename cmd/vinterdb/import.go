@@ -41,6 +41,7 @@ func newImportCommand() *cobra.Command {
 	flags.BoolVar(&options.Restarts, "restart", false, "import all rows, even if an earlier run imported them")
 	flags.BoolVar(&options.Continues, "continue", false, "skip the rows of an earlier run although the table or the columns have changed")
 	flags.StringVar(&options.Name, "name", "", "the name under which the progress is stored (default the file's name, without its directory)")
+	flags.BoolVar(&options.IsHistorical, "historical", false, "insert under the table's GRANT IMPORT instead of its policy, and label the rows as imported")
 	flags.BoolVar(&options.IsDryRun, "dry-run", false, "check the values and the table's constraints, and import nothing")
 
 	command.RunE = func(_ *cobra.Command, arguments []string) error {

@@ -13,7 +13,7 @@ from topology import COORDINATOR
 
 TICKS_PER_SECOND = 100
 # The stages at a transaction's origin. Those from "submit" to "propagate" add up to "order".
-STAGES = ["queue", "order", "submit", "replicate", "announce", "send", "deliver", "relay", "receive", "propagate", "replay", "siblings"]
+STAGES = ["queue", "order", "submit", "distribute", "replicate", "send", "deliver", "relay", "receive", "propagate", "replay", "siblings"]
 LAST_MACHINE_COUNT = 8
 
 
@@ -104,7 +104,7 @@ def print_step(step: dict[str, Any], machines: list[Measurement]) -> None:
     least_count = max(1, get_quantile([origin.writes["completed"] for origin in origins], 0.1))
     floor = [latency for origin in origins for latency in origin.floor_milliseconds * round(origin.writes["completed"] / least_count)]
     print(f"\n### {step['offered_rate']} tx/s offered\n")
-    print(f"{writes['per_second']:.0f} tx/s committed. Latency: p50 {writes['latency_ms']['p50']:.0f} ms, p99 {writes['latency_ms']['p99']:.0f}. "
+    print(f"{writes['per_second']:.0f} tx/s committed, {writes.get('refused', 0)} refused and {writes['timed_out']} timed out. Latency: p50 {writes['latency_ms']['p50']:.0f} ms, p99 {writes['latency_ms']['p99']:.0f}. "
           f"Floor: p50 {get_quantile(floor, 0.5):.0f}, p99 {get_quantile(floor, 0.99):.0f}. "
           f"The slowest verifier's lag: p99 {step.get('countersignature_lag_ms', {}).get('p99', math.nan):.0f}.")
     print_phases(origins)

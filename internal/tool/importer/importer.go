@@ -21,6 +21,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/importprogress"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -48,8 +49,10 @@ type Options struct {
 	Restarts bool
 	// Continues skips the rows of an earlier run even if the table was replaced or the columns differ.
 	Continues bool
-	IsDryRun  bool
-	Progress  *cli.Progress
+	// IsHistorical inserts under the table's GRANT IMPORT instead of its policy, and labels the rows as imported.
+	IsHistorical bool
+	IsDryRun     bool
+	Progress     *cli.Progress
 
 	// chunkRows replaces defaultChunkRows.
 	chunkRows int
@@ -100,6 +103,9 @@ func Run(ctx context.Context, dsn string, file *io.SectionReader, options Option
 	}
 	// An ID of 0 in the file must stay 0. The server is strict in every mode.
 	config.Params["sql_mode"] = "'NO_AUTO_VALUE_ON_ZERO'"
+	if options.IsHistorical {
+		config.Params[variable.HistoricalImport] = "1"
+	}
 	db, err := client.Open(ctx, client.Config{DSNs: []string{config.FormatDSN()}, RetryTimeout: options.retryTimeout})
 	if err != nil {
 		return nil, err

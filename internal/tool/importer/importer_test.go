@@ -222,3 +222,18 @@ func TestOptionsResolveAmbiguousValues(t *testing.T) {
 	f.requireImport("amount,day\n2.500,2027-03-01", Options{Name: "third"}, 1, 0)
 	require.Equal(t, "2027-01-02 1.500,2027-02-01 1500.000,2027-03-01 2.500", f.queryText("SELECT * FROM t ORDER BY day"))
 }
+
+func TestHistoricalImportSkipsThePolicyOnlyUnderItsGrant(t *testing.T) {
+	f, content := newFixture(t, "n INT PRIMARY KEY, previous INT) POLICY (ALTER BY OWNER, INSERT CHECK (n > 100)"), formatSequence(25)
+	_, err := f.importFile(content, Options{IsHistorical: true})
+	require.ErrorContains(t, err, "no GRANT IMPORT")
+	f.execute("GRANT IMPORT ON t CHECK (n <> 24) TO 'party1' UNTIL '2100-01-01'")
+	_, err = f.importFile(content, Options{})
+	require.Regexp(t, "line 2: .*INSERT CHECK", err)
+	_, err = f.importFile(content, Options{IsHistorical: true})
+	require.ErrorContains(t, err, "At least the 20 rows")
+	content = strings.Replace(content, "24,23\n", "", 1)
+	f.requireImport(content, Options{IsHistorical: true, IsDryRun: true}, 4, 20)
+	f.requireImport(content, Options{IsHistorical: true}, 4, 20)
+	require.Equal(t, "24", f.queryText("SELECT COUNT(*) FROM LEDGER_CHANGES('t', 1) WHERE ledger_details = 'imported'"))
+}

@@ -41,6 +41,8 @@ func (options Options) validate() error {
 		return fmt.Errorf("--separator %q must not contain a quote, a space or a line end", options.Separator)
 	case options.Continues && (options.Restarts || options.UpdatesExisting):
 		return errors.New("--continue skips the imported rows, so it excludes --restart and --update")
+	case options.IsHistorical && options.UpdatesExisting:
+		return errors.New("--historical only inserts, so it excludes --update")
 	case options.LastLine < 0:
 		return fmt.Errorf("--last-line %d is negative", options.LastLine)
 	}
