@@ -146,6 +146,18 @@ func TestConstraintCheckFindsRemovedConstraints(t *testing.T) {
 	runBenchmark(t, &network.Manifest, options) // The constraints must not prevent dropping the tables.
 }
 
+func TestRuleCheckFindsRemovedRules(t *testing.T) {
+	t.Parallel()
+	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 2, ReplicaCount: 1, LogNodeCount: 1}})
+	options := newBenchOptions()
+	options.Rates, options.UseConstraints, options.UseRules = []int{300}, true, true
+	runBenchmark(t, &network.Manifest, options)
+	benchmark := runBenchmark(t, &network.Manifest, options) // The rules must not prevent dropping the tables.
+	_, err := network.Dial("party1-replica1", sqlclient.Options{}).Exec("ALTER TABLE bench_shipments SET POLICY (APPEND ONLY, ALTER BY OWNER)")
+	require.NoError(t, err)
+	require.Contains(t, listFailedChecks(t, benchmark), "rules")
+}
+
 func TestBenchToleratesAShipmentThatHasNotReachedAnotherParty(t *testing.T) {
 	t.Parallel()
 	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 2, ReplicaCount: 1, LogNodeCount: 1}, UseProxies: true})

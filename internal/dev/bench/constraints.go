@@ -16,7 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const missingParentNumber = 1452
+const missingParentNumber, policyViolationNumber = 1452, 1142
 
 //go:embed trade_schema.sql
 var tradeSchema string
@@ -88,11 +88,15 @@ func (b *Benchmark) checkConstraints(ctx context.Context, dsns []string) (checks
 		return errors.Join(b.checkViolationsAreRefused(conn), b.model.checkKeyedCommits(conn, b.target.findPartyIndex(dsns[index])))
 	})
 	checks.addResult("constraints", err, "violations are refused; %d sampled idempotency keys have their commit's position", len(b.model.keyedCommits))
+	if b.options.UseRules {
+		err := b.runQueryTasks(ctx, "rules", dsns, len(dsns), func(_ int, conn *sqlclient.Conn) error { return checkRulesRefuseViolations(conn) })
+		checks.addResult("rules", err, "each of %d rules refuses a violation by each party", len(tradeRules))
+	}
 	return checks
 }
 
 func (b *Benchmark) checkViolationsAreRefused(conn *sqlclient.Conn) error {
-	const duplicateKey, policyViolation = 1062, 1142
+	const duplicateKey = 1062
 	party := ""
 	if b.target.isVinterDB {
 		var err error
@@ -108,7 +112,7 @@ func (b *Benchmark) checkViolationsAreRefused(conn *sqlclient.Conn) error {
 		missingParentNumber: buildAsk(-1, party, -1),
 	}
 	if b.target.isVinterDB {
-		violations[policyViolation] = buildAsk(-1, "not "+party, 1)
+		violations[policyViolationNumber] = buildAsk(-1, "not "+party, 1)
 	}
 	for expected, values := range violations {
 		if _, err := conn.Exec("BEGIN"); err != nil {

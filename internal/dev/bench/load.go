@@ -105,7 +105,10 @@ func (b *Benchmark) createTables(conn *sqlclient.Conn) error {
 	if err := insertRows(conn, defineTable("accounts", "id, party, name, balance").describeRows(accounts)); err != nil {
 		return err
 	}
-	return insertRows(conn, defineTable("prices", "id, product, unit_price, quantity").describeRows(prices))
+	if err := insertRows(conn, defineTable("prices", "id, product, unit_price, quantity").describeRows(prices)); err != nil || !b.options.UseRules {
+		return err
+	}
+	return addRules(conn)
 }
 
 // reuseTables takes the current content as the expected one, and finds unused IDs.

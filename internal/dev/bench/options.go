@@ -33,6 +33,8 @@ type Options struct {
 	ReuseData bool
 	// UseConstraints adds policies, foreign keys and unique keys to the trade tables, and an idempotency key to every write.
 	UseConstraints bool
+	// UseRules adds four rules across rows. It requires UseConstraints.
+	UseRules bool
 
 	ConnectionCount int
 	// ThreadCount event loops share the connections.
@@ -91,6 +93,9 @@ func (o *Options) validate() error {
 	}
 	if o.Workload == TPCC && (o.UseConstraints || o.LockingClientsPerParty > 0 || len(o.ExtraRates) > 0) {
 		problems = append(problems, errors.New("workload=tpcc cannot be combined with constraints, locking-clients or extra, which use the trade tables"))
+	}
+	if o.UseRules && !o.UseConstraints {
+		problems = append(problems, errors.New("rules requires constraints"))
 	}
 	requireRange("warehouses", o.TPCCScale.WarehouseCount, 0, 1000)
 	requireRange("items", o.TPCCScale.ItemCount, 1, 100_000)

@@ -15,6 +15,9 @@ func (r *Report) WriteText(output io.Writer, includeSeries bool) error {
 	if r.UsesConstraints {
 		workload += " with constraints"
 	}
+	if r.UsesRules {
+		workload += " and rules"
+	}
 	size := fmt.Sprintf("%d loaded rows", r.LoadedRowCount)
 	if r.WarehouseCount > 0 {
 		size = fmt.Sprintf("%d warehouses", r.WarehouseCount)
