@@ -183,7 +183,8 @@ func TestPlaceholderViewOfADumpCannotBeRead(t *testing.T) {
 
 func TestRefusedReloadRestoresEveryValueAndTheTablesThatItDidNotReach(t *testing.T) {
 	const selectAll = "SELECT id, HEX(data), label, size + 0, flags, document, created, ratio, bits + 0, price FROM shop.items ORDER BY id"
-	db := sqltest.NewNetwork(t, func(limits *proof.Limits) { limits.MaxTransactionWrites = 40 }).StartNode(1, nil).OpenDB("")
+	node := sqltest.NewNetwork(t, func(limits *proof.Limits) { limits.MaxTransactionWrites = 40 }).StartNode(1, nil)
+	db, observer := node.OpenDB(""), node.OpenDB("")
 	db.SetMaxOpenConns(1)
 	sqltest.ExecuteAll(t, db, "CREATE DATABASE shop POLICY (SELECT BY ALL)", "USE shop", "SET time_zone = 'Europe/Berlin', sql_mode = 'NO_AUTO_VALUE_ON_ZERO'",
 		"CREATE TABLE items (id INT AUTO_INCREMENT PRIMARY KEY, data BLOB, label TEXT, size ENUM('2', '1'), flags SET('a', 'b'), document JSON, created TIMESTAMP(6) NULL, "+
@@ -203,6 +204,7 @@ func TestRefusedReloadRestoresEveryValueAndTheTablesThatItDidNotReach(t *testing
 		sqltest.ExecuteAll(t, db, dump[:len(dump)-1]...)
 		assertStatementError(t, db, dump[len(dump)-1], "Table `shop`.`items` has been restored")
 		assertStatementError(t, db, "INSERT INTO items (id) VALUES (2)", "Error 1568")
+		require.Equal(t, "YES", sqltest.QueryText(t, observer, "SELECT enforced FROM information_schema.table_constraints WHERE constraint_type = 'FOREIGN KEY'"))
 		sqltest.ExecuteAll(t, db, "UNLOCK TABLES", "SET autocommit = 1, unique_checks = 1, foreign_key_checks = 1")
 		require.Equal(t, expected, sqltest.QueryText(t, db, selectAll), dump)
 		require.Equal(t, definition, sqltest.QueryText(t, db, "SHOW CREATE TABLE notes"))

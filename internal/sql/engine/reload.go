@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
@@ -98,6 +99,15 @@ func (session *Session) restoreAfterRefusal(failed *reloadedTable, cause *sqlerr
 			outcomes = append(outcomes, fmt.Sprintf("Table %s has been restored to its state before the dump dropped it", reloaded.name))
 		}
 	}
+	// A client usually stops at the error, so it does not reach the end of the dump, which validates the foreign keys.
+	session.pruneUnvalidatedTables()
+	pending := session.unvalidatedTables
+	if err := session.runIsolated(func() error {
+		session.unvalidatedTables, session.PostponesForeignKeys = pending, false
+		return session.runValidationJobs()
+	}); err != nil {
+		outcomes = append(outcomes, "Some foreign keys remain unvalidated")
+	}
 	failed.isCreated, failed.hasFailed = true, true
 	session.reloadedTables = []*reloadedTable{failed}
 	return sqlerror.NewError(cause.Code, "%.512s. %s", cause.Message, strings.Join(outcomes, ". "))
@@ -114,10 +124,11 @@ func (session *Session) restoreTable(reloaded *reloadedTable) error {
 	if err != nil {
 		return err
 	}
-	if len(schema.ForeignKeys) > 0 && !slices.Contains(session.unvalidatedTables, name) {
-		session.unvalidatedTables = append(session.unvalidatedTables, name)
+	if err := session.runIsolated(func() error { return session.recreateTable(reloaded, earlier, schema) }); err != nil {
+		return err
 	}
-	return session.runIsolated(func() error { return session.recreateTable(reloaded, earlier, schema) })
+	session.recordUnvalidatedTables(&ddl.Plan{Table: name, Commands: []txbody.Command{txbody.CreateTable{Schema: schema}}})
+	return nil
 }
 
 // recreateTable replaces the table of reloaded by the one that schema describes in earlier. It changes the session's settings.
