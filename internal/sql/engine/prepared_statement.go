@@ -7,6 +7,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
@@ -99,6 +100,8 @@ func (prepared *preparedStatement) loadStatement(execution *execution) *statemen
 }
 
 func (prepared *preparedStatement) GetText() string { return prepared.text }
+
+func (prepared *preparedStatement) GetMemory() cpucache.Region { return cpucache.NewRegion(prepared) }
 
 func (prepared *preparedStatement) ParameterCount() int { return prepared.parameterCount }
 

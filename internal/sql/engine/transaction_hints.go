@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
@@ -51,7 +52,11 @@ func (session *Session) applyHints(hints *parse.TransactionHints, key table.Valu
 	case !hints.NeedsOwnTransaction && isOpen && key.Kind() == table.KindString && key.Text() == session.idempotency.key:
 		return nil // Every statement of a transaction may repeat its key.
 	}
-	err = session.setVariable(variable.IdempotencyKey, key)
+	if key.Kind() == table.KindString {
+		err = session.setIdempotencyKey(strings.Clone(key.Text()))
+	} else {
+		err = session.setVariable(variable.IdempotencyKey, key) // It refuses the value as SET does.
+	}
 	session.idempotency.endsWithTransaction = true
 	return err
 }

@@ -62,10 +62,16 @@ func (reader *payloadReader) readBytes(size uint64) []byte {
 	return value
 }
 
-func (reader *payloadReader) readFixed(size int) uint64 {
-	var value [8]byte
-	copy(value[:], reader.readBytes(uint64(size)))
-	return binary.LittleEndian.Uint64(value[:])
+// readFixed reads a little-endian integer of at most 8 bytes.
+func (reader *payloadReader) readFixed(size int) (value uint64) {
+	encoded := reader.readBytes(uint64(size))
+	if len(encoded) == 8 {
+		return binary.LittleEndian.Uint64(encoded)
+	}
+	for index, part := range encoded {
+		value |= uint64(part) << (8 * index)
+	}
+	return value
 }
 
 func (reader *payloadReader) readLengthPrefixed() []byte {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
@@ -22,6 +23,8 @@ type Statement interface {
 	ParameterCount() int
 	// Columns returns the expected result columns, or nil if there is no result set.
 	Columns() []Column
+	// GetMemory returns what Execute reads first. It is prefetched while the parameters are decoded.
+	GetMemory() cpucache.Region
 	// Execute writes one OK packet or result set to the connection. parameters
 	// and their bytes are valid only during the call.
 	Execute(parameters []Parameter) error
@@ -32,6 +35,7 @@ type preparedStatement struct {
 	id             uint32
 	parameterCount uint16
 	textSize       int
+	memory         cpucache.Region
 	// parameterTypes has two bytes per parameter. Clients send it only when it changes.
 	parameterTypes []byte
 	longData       map[int][]byte
@@ -64,7 +68,7 @@ func (conn *Conn) prepareStatement(session Session, text string) error {
 	if !conn.resizeStatementMemory(len(text)) {
 		return session.RefusePrepare(text, conn.newInputMemoryError())
 	}
-	id := conn.statements.addStatement(preparedStatement{Statement: statement, parameterCount: uint16(parameterCount), textSize: len(text)})
+	id := conn.statements.addStatement(preparedStatement{Statement: statement, parameterCount: uint16(parameterCount), textSize: len(text), memory: statement.GetMemory()})
 	conn.preparedSize += len(text)
 
 	conn.beginPacket()
@@ -110,6 +114,7 @@ func (conn *Conn) executeStatement(reader *payloadReader, refusal error) error {
 	if err != nil {
 		return conn.session.RefuseCommand(RefusedCommand{IsTruncated: true}, cmp.Or(refusal, err))
 	}
+	statement.memory.Prefetch()
 	defer conn.clearLongData(statement)
 	// A server may decline to open the cursor that the flags request; the client
 	// then reads the complete result set.

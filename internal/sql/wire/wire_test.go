@@ -21,6 +21,7 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
@@ -45,6 +46,8 @@ func (session echoSession) Prepare(text string) (Statement, error) {
 func (echoSession) RefusePrepare(_ string, cause error) error { return cause }
 
 func (echoSession) RefuseCommand(_ RefusedCommand, cause error) error { return cause }
+
+func (echoSession) GetMemory() cpucache.Region { return cpucache.Region{} }
 
 func (echoSession) GetText() string { return "" }
 
