@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
@@ -16,7 +17,7 @@ func keepsAllVersions(id table.ID) bool { return id == catalog.TablesID }
 // indexSweep is an unfinished pass that deletes the index entries which only pruned heights need.
 type indexSweep struct {
 	sweptCount uint64
-	spaces     []sweptSpace // In ascending order.
+	spaces     []sweptSpace
 	// nextKey is where the first of spaces continues.
 	nextKey []byte
 }
@@ -28,6 +29,7 @@ type sweptSpace struct {
 }
 
 // planSweep returns nil until the entries of a third of the versions can go, which bounds the cost per version.
+// It deletes the spaces of a dropped table or index at once.
 func (target *tableStore) planSweep(base *Snapshot) (*indexSweep, error) {
 	prunedCount := target.minLocalCount.Load()
 	sweep := &indexSweep{sweptCount: prunedCount, spaces: []sweptSpace{{newSpace(spaceAnchor, target.id, 0), prunedCount}}}
@@ -35,6 +37,10 @@ func (target *tableStore) planSweep(base *Snapshot) (*indexSweep, error) {
 		return nil, nil
 	}
 	schema := base.catalog.GetSchema(target.id)
+	var droppedSpaces []lsm.Space
+	if target.isDiscarded() {
+		droppedSpaces, sweep.spaces = append(droppedSpaces, sweep.spaces[0].space), nil
+	}
 	for _, kind := range []spaceKind{spaceLive, spaceDead} {
 		spaces, err := target.store.lsm.ListSpaces(newSpace(kind, target.id, 0), newSpace(kind, target.id+1, 0))
 		if err != nil {
@@ -45,14 +51,20 @@ func (target *tableStore) planSweep(base *Snapshot) (*indexSweep, error) {
 			isDroppedIndex := schema != nil && base.catalog.GetJob(target.id) == nil && indexID <= schema.LastIndexID && schema.GetIndex(indexID) == nil
 			switch {
 			case target.isDiscarded() || indexID != table.PrimaryIndex && isDroppedIndex:
-				sweep.spaces = append(sweep.spaces, sweptSpace{space, discardedTable})
+				droppedSpaces = append(droppedSpaces, space)
 			case kind == spaceDead && indexID != table.PrimaryIndex: // A dead primary key is a tombstone, which stays.
 				sweep.spaces = append(sweep.spaces, sweptSpace{space, prunedCount})
 			}
 		}
 	}
 	// Readers of a dropped index depend on the base height, which this stores.
-	return sweep, target.commitPruning(target.getPruning(), nil)
+	if err := target.commitPruning(target.getPruning(), nil); err != nil || len(droppedSpaces) == 0 {
+		return sweep, err
+	}
+	if err := target.store.lsm.DropSpaces(droppedSpaces); err != nil {
+		target.store.setFailure(fmt.Errorf("prune state %s: %w", target.store.options.Directory, err))
+	}
+	return sweep, target.store.Err()
 }
 
 // sweepIndexes starts or continues a sweep. It requires Store.pruneMutex.

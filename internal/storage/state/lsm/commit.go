@@ -96,3 +96,18 @@ func (db *DB) SetCommitUrgency(urgency float64) {
 }
 
 func (db *DB) getCommitUrgency() float64 { return math.Float64frombits(db.commitUrgencyBits.Load()) }
+
+// DropSpaces durably removes all entries of spaces, without reading them, and frees their filters.
+func (db *DB) DropSpaces(spaces []Space) error {
+	db.commitMutex.Lock()
+	defer db.commitMutex.Unlock()
+	err := db.changeView(func(changed *view) {
+		for _, space := range spaces {
+			delete(changed.spaces, space)
+		}
+	})
+	for index := 0; index < len(spaces) && err == nil; index++ {
+		err = db.dropFilter(spaces[index])
+	}
+	return err
+}

@@ -171,14 +171,63 @@ func TestRunsAreMergedOnceReadsHaveCostAsMuch(t *testing.T) {
 	}
 }
 
-func TestCommitWaitsForMergesOnlyAtTheLimit(t *testing.T) {
-	unblock := make(chan struct{})
-	db := openDB(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+// openWithBlockedMerges returns a database whose merges wait until unblock is closed.
+func openWithBlockedMerges(t *testing.T) (db *DB, unblock chan struct{}) {
+	unblock = make(chan struct{})
+	return openDB(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if strings.Contains(operation.Path, "merge-") {
 			<-unblock
 		}
 		return nil
-	})), "index", 0)
+	})), "index", 0), unblock
+}
+
+func TestMergeDoesNotRestoreADroppedSpace(t *testing.T) {
+	db, unblock := openWithBlockedMerges(t)
+	commitKeys := func(key string) {
+		require.NoError(t, db.Commit(0, func(writer *Writer) {
+			for number := range byte(3) {
+				writer.Set(Space{number}, []byte(key), nil)
+			}
+		}))
+	}
+	commitKeys("a")
+	commitKeys("b")
+	require.NoError(t, db.DropSpaces([]Space{{0}, {1}, {2}}))
+	require.NoError(t, db.Commit(0, func(writer *Writer) { writer.Set(Space{}, []byte("c"), nil) }))
+	close(unblock)
+	db.background.Wait()
+	require.Equal(t, model{string(make([]byte, len(Space{}))) + "c": ""}, readModel(t, db))
+	requireNoSurplusFiles(t, db)
+}
+
+type limitedFS struct {
+	vfs.FS
+	availableBytes atomic.Uint64
+}
+
+func (disk *limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: disk.availableBytes.Load(), TotalBytes: 1 << 30}, nil
+}
+
+func TestLargeMergeWaitsForFreeSpace(t *testing.T) {
+	const runCount = 3
+	disk := &limitedFS{FS: vfs.Default}
+	disk.availableBytes.Store(largeMergeBytes)
+	db, value := openDB(t, disk, t.TempDir(), 0), make([]byte, largeMergeBytes/runCount+1)
+	for range runCount {
+		require.NoError(t, db.Commit(0, func(writer *Writer) { writer.Set(Space{}, nil, value) }))
+	}
+	db.background.Wait()
+	require.Len(t, db.getSpace(Space{}).runs, runCount)
+	disk.availableBytes.Store(2 * largeMergeBytes)
+	db.StartDueMerges()
+	db.background.Wait()
+	require.Len(t, db.getSpace(Space{}).runs, 1)
+}
+
+func TestCommitWaitsForMergesOnlyAtTheLimit(t *testing.T) {
+	db, unblock := openWithBlockedMerges(t)
 	commitKey := func() error { return db.Commit(0, func(writer *Writer) { writer.Set(Space{}, nil, nil) }) }
 	for range maxRunCount {
 		require.NoError(t, commitKey())

@@ -112,6 +112,19 @@ func (db *DB) writeFilterFile(path string, space Space, filter *keyFilter) (size
 	return size, errors.Join(fileSystem.Rename(temporaryPath, path), durable.SyncDirectory(fileSystem, db.getFilterPath("")))
 }
 
+// dropFilter requires DB.commitMutex.
+func (db *DB) dropFilter(space Space) error {
+	state := db.getFilterState(space)
+	if state.building != nil {
+		return nil // Its build has reserved the memory.
+	}
+	if filter := state.complete.Swap(nil); filter != nil {
+		db.filterWordCount -= int64(len(filter.words))
+	}
+	state.fileBytes, state.unsavedHashes = 0, nil
+	return db.options.FS.RemoveAll(db.getFilterPath(hex.EncodeToString(space[:])))
+}
+
 // LoadFilters loads the stored filters, before the first commit and lookup. height must be that of the
 // last commit. It deletes each file that it cannot use, whose filter a scan then builds again.
 func (db *DB) LoadFilters(height uint64) error {

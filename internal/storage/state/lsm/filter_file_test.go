@@ -88,6 +88,17 @@ func TestOutdatedOrOversizedFilterIsDeleted(t *testing.T) {
 	}
 }
 
+func TestDroppedSpaceFreesItsFilter(t *testing.T) {
+	db, disk := storeFilter(t)
+	require.NoError(t, db.DropSpaces([]Space{filteredSpace}))
+	commitKeys(t, db, 3, 1)
+	require.Zero(t, db.filterWordCount)
+	require.False(t, db.IsKnownAbsent(filteredSpace, encodeKey(3)))
+	names, err := disk.List("index/filters")
+	require.NoError(t, err)
+	require.Empty(t, names)
+}
+
 func TestOldFilterAnswersWhileItsReplacementIsBuilt(t *testing.T) {
 	db, _ := storeFilter(t)
 	state := db.getFilterState(filteredSpace)

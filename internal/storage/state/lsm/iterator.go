@@ -29,7 +29,7 @@ func (db *DB) NewIterator(space Space) (*Iterator, error) {
 	}
 	iterator, _ := content.iterators.Get().(*Iterator)
 	if iterator == nil {
-		iterator = &Iterator{db: db, content: content, merger: newMerger(content.runs, db.cache)}
+		iterator = &Iterator{db: db, content: content, merger: sortedrun.NewMerger(listRuns(content.runs), db.cache)}
 	}
 	if len(content.runs) > 1 {
 		content.filter.seekCount.Add(1)

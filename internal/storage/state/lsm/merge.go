@@ -52,7 +52,9 @@ func (db *DB) startMerges() {
 		return
 	}
 	if !schedule.hasLargeMerge {
-		large := slices.DeleteFunc(current.listDueMerges(schedule.isMerging, math.MaxUint64), func(input mergeInput) bool { return input.countBytes() <= largeMergeBytes/2 })
+		large := slices.DeleteFunc(current.listDueMerges(schedule.isMerging, math.MaxUint64), func(input mergeInput) bool {
+			return input.countBytes() <= largeMergeBytes/2 || !db.hasRoomFor(input.countBytes())
+		})
 		if len(large) > 0 {
 			schedule.hasLargeMerge = db.startJob([]mergeInput{slices.MinFunc(large, compareInputs)}, &schedule.hasLargeMerge)
 		}
@@ -70,32 +72,44 @@ func (db *DB) startMerges() {
 	}
 }
 
+// hasRoomFor reports whether a tenth of the disk or 8 GiB would stay free. Without a large merge, reads only take longer.
+func (db *DB) hasRoomFor(length uint64) bool {
+	const reserveDivisor, maxReserveBytes = 10, 8 << 30
+	usage, err := db.options.FS.GetDiskUsage(db.options.Directory)
+	return err != nil || usage.AvailBytes >= length+min(usage.TotalBytes/reserveDivisor, maxReserveBytes)
+}
+
 // compareInputs puts the merges first that remove the most runs per byte.
 func compareInputs(left, right mergeInput) int {
 	return cmp.Or(cmp.Compare(left.countBytes()/uint64(len(left.runs)), right.countBytes()/uint64(len(right.runs))), CompareSpaces(left.space, right.space))
 }
 
-// startJob merges inputs in the background, and then clears isRunning. Their files stay open, because only the job can remove them from the view.
+// startJob merges inputs in the background, and then clears isRunning.
 func (db *DB) startJob(inputs []mergeInput, isRunning *bool) (isStarted bool) {
 	schedule := &db.merges
 	if schedule.isMerging == nil {
 		schedule.isMerging = map[*storedRun]bool{}
 	}
+	var runs []*storedRun
 	for _, input := range inputs {
-		for _, run := range input.runs {
-			schedule.isMerging[run] = true
-		}
+		runs = append(runs, input.runs...)
 		db.getFilterState(input.space).seekCount.Store(0)
 	}
-	return db.startBackgroundWork(func() error {
+	for _, run := range runs {
+		schedule.isMerging[run] = true
+		run.file.referenceCount.Add(1)
+	}
+	releaseRuns := func() {
+		for _, run := range runs {
+			delete(schedule.isMerging, run)
+			run.file.release()
+		}
+	}
+	isStarted = db.startBackgroundWork(func() error {
 		err := db.mergeRuns(inputs)
 		db.viewMutex.Lock()
 		defer db.viewMutex.Unlock()
-		for _, input := range inputs {
-			for _, run := range input.runs {
-				delete(schedule.isMerging, run)
-			}
-		}
+		releaseRuns()
 		if schedule.finished != nil {
 			close(schedule.finished)
 		}
@@ -103,6 +117,10 @@ func (db *DB) startJob(inputs []mergeInput, isRunning *bool) (isStarted bool) {
 		db.startMerges()
 		return err
 	})
+	if !isStarted {
+		releaseRuns()
+	}
+	return isStarted
 }
 
 // waitForMerges applies backpressure.
@@ -140,19 +158,11 @@ func (db *DB) mergeRuns(inputs []mergeInput) (err error) {
 	})
 }
 
-func newMerger(stored []*storedRun, cache *sortedrun.Cache) sortedrun.Merger {
-	runs := make([]*sortedrun.Run, len(stored))
-	for index, run := range stored {
-		runs[index] = &run.Run
-	}
-	return sortedrun.NewMerger(runs, cache)
-}
-
 // writeMergedRun returns nil if no entry remains.
 func (output *output) writeMergedRun(input *mergeInput) (*storedRun, error) {
 	const entriesPerStep = 512
 	output.beginRun(input.space)
-	merger := newMerger(input.runs, nil)
+	merger := sortedrun.NewSequentialMerger(listRuns(input.runs))
 	for entry, entryCount := merger.Next(), 1; entry != nil; entry, entryCount = merger.Next(), entryCount+1 {
 		if !entry.IsRemoved || !input.includesOldest {
 			output.encoder.Add(entry)
@@ -172,6 +182,9 @@ func (output *output) writeMergedRun(input *mergeInput) (*storedRun, error) {
 // replaceRuns keeps what readers have learned about the space, because its content is the same. merged may be nil.
 func (changed *view) replaceRuns(input mergeInput, merged *storedRun) {
 	old := changed.spaces[input.space]
+	if old == nil || !slices.Contains(old.runs, input.runs[0]) {
+		return // The space was dropped.
+	}
 	first := slices.Index(old.runs, input.runs[0])
 	runs := slices.Delete(slices.Clone(old.runs), first, first+len(input.runs))
 	if merged != nil {

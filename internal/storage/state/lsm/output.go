@@ -134,14 +134,16 @@ func (output *output) publish(writeErr error, change func(*view)) error {
 		err = durable.SyncDirectory(db.options.FS, db.options.Directory)
 	}
 	if err == nil {
-		return db.changeView(change) // After an error the manifest may list the files, so they stay.
+		if err = db.changeView(change); err != nil {
+			return err // The manifest may list the files, so they stay.
+		}
 	}
-	output.removeFiles()
+	output.removeUnusedFiles()
 	return err
 }
 
-// removeFiles leaves what it cannot delete to the next Open.
-func (output *output) removeFiles() {
+// removeUnusedFiles leaves what it cannot delete to the next Open.
+func (output *output) removeUnusedFiles() {
 	fileSystem := output.db.options.FS
 	if output.writable != nil {
 		_ = output.writable.Close()
@@ -150,6 +152,8 @@ func (output *output) removeFiles() {
 		_ = fileSystem.Remove(output.getTemporaryPath())
 	}
 	for _, file := range output.files {
-		_ = fileSystem.Remove(output.db.getPath(formatRunFileName(file.number)))
+		if file.referenceCount.Load() == 1 { // No view has it.
+			_ = fileSystem.Remove(output.db.getPath(formatRunFileName(file.number)))
+		}
 	}
 }

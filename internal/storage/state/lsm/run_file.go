@@ -23,7 +23,7 @@ type runFile struct {
 	number, length uint64
 	// checksum is the CRC-32C of the whole file.
 	checksum uint32
-	// referenceCount counts the views that use the file, and whoever opened it.
+	// referenceCount counts the views and merges that use the file, and whoever opened it.
 	referenceCount atomic.Int64
 	openFiles      *sync.WaitGroup
 }

@@ -14,6 +14,14 @@ type storedRun struct {
 	file *runFile
 }
 
+func listRuns(stored []*storedRun) []*sortedrun.Run {
+	runs := make([]*sortedrun.Run, len(stored))
+	for index, run := range stored {
+		runs[index] = &run.Run
+	}
+	return runs
+}
+
 // view is the immutable content of the database at one moment. Its files stay open while it has references.
 type view struct {
 	spaces map[Space]*spaceView // Only those with runs.

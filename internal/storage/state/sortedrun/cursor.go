@@ -33,7 +33,10 @@ type Cursor struct {
 	// The cursor skips the entries whose version is below minVersion, without reading blocks that have no others.
 	minVersion uint64
 	isReverse  bool
-	err        error
+	// window, if it has capacity, holds the bytes of the run from windowOffset on. A leaf beyond it moves it.
+	window       []byte
+	windowOffset uint64
+	err          error
 }
 
 // NewCursor returns a cursor that reads through cache, which may be nil.
@@ -51,6 +54,22 @@ func (cursor *Cursor) reportDamage(location blockLocation, cause error) bool {
 	return false
 }
 
+// readBlock does not move the window for a branch, which follows its children and so is read out of order.
+func (cursor *Cursor) readBlock(destination []byte, location blockLocation, isLeaf bool) error {
+	run := cursor.run
+	if location.offset < cursor.windowOffset || location.offset+location.length > cursor.windowOffset+uint64(len(cursor.window)) {
+		if !isLeaf || len(destination) > cap(cursor.window) {
+			return durable.ReadAt(run.File, destination, run.Offset+int64(location.offset))
+		}
+		cursor.window, cursor.windowOffset = cursor.window[:min(uint64(cap(cursor.window)), run.Length-location.offset)], location.offset
+		if err := durable.ReadAt(run.File, cursor.window, run.Offset+int64(location.offset)); err != nil {
+			return err
+		}
+	}
+	copy(destination, cursor.window[location.offset-cursor.windowOffset:])
+	return nil
+}
+
 // loadBlock reads a block that must end at or before limit.
 func (cursor *Cursor) loadBlock(block *blockCursor, location blockLocation, limit uint64) bool {
 	if location.length <= restartBytes+checksumBytes || location.offset > limit || location.length > limit-location.offset {
@@ -62,7 +81,7 @@ func (cursor *Cursor) loadBlock(block *blockCursor, location blockLocation, limi
 	block.buffer, block.location = slices.Grow(block.buffer[:0], int(location.length))[:location.length], blockLocation{}
 	key := cacheKey{cursor.run.FileID, cursor.run.Offset + int64(location.offset)}
 	if !cursor.cache.copyBlock(block.buffer, key) {
-		if cursor.err = durable.ReadAt(cursor.run.File, block.buffer, key.offset); cursor.err != nil {
+		if cursor.err = cursor.readBlock(block.buffer, location, block == &cursor.levels[0]); cursor.err != nil {
 			return false
 		}
 		content := block.buffer[:len(block.buffer)-checksumBytes]

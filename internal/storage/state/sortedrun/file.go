@@ -82,7 +82,7 @@ func MergeFiles(fileSystem vfs.FS, paths []string, visit func(*Entry) error) err
 			return fmt.Errorf("read %s: %w", path, err)
 		}
 	}
-	merger := NewMerger(runs, nil)
+	merger := NewSequentialMerger(runs)
 	for entry := merger.Next(); entry != nil; entry = merger.Next() {
 		if err := visit(entry); err != nil {
 			return err

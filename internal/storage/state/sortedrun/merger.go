@@ -33,6 +33,16 @@ func NewMerger(runs []*Run, cache *Cache) Merger {
 	return merger
 }
 
+// NewSequentialMerger is NewMerger for one ascending pass. It reads ahead and uses no cache.
+func NewSequentialMerger(runs []*Run) Merger {
+	const windowBytes = 64 << 10
+	merger := NewMerger(runs, nil)
+	for index, run := range runs {
+		merger.cursors[index].window = make([]byte, 0, min(windowBytes, run.Length))
+	}
+	return merger
+}
+
 // Select restarts the Merger. The bounds must stay unchanged while it is in use.
 func (merger *Merger) Select(selection Selection) {
 	merger.selection, merger.heads, merger.isStarted = selection, merger.heads[:0], false

@@ -68,6 +68,9 @@ func TestMergerAgreesWithAMap(t *testing.T) {
 			run.FileID, runs = uint64(number), append(runs, run)
 		}
 		merger, sorted := NewMerger(runs, NewCache(int64(random.IntN(200_000)))), sortEntries(newest)
+		if seed%5 == 0 {
+			merger = NewSequentialMerger(runs)
+		}
 		for range 40 {
 			key := drawKey()
 			expected, exists := newest[string(key)]
