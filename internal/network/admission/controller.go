@@ -63,7 +63,7 @@ func NewController() *Controller {
 		reports: map[proof.NodeID]receivedReport{}, accounts: map[proof.PartyID]*account{}, nextUpdateTime: NoDeadline,
 	}
 	for index, policy := range policies {
-		controller.regulators[index] = regulator{policy: policy, limits: map[proof.PartyID]*limit{}, lateSince: NoDeadline}
+		controller.regulators[index] = regulator{policy: policy, limits: map[proof.PartyID]*limit{}, lateSince: NoDeadline, severeSince: NoDeadline}
 	}
 	return controller
 }
@@ -76,8 +76,8 @@ func (controller *Controller) AddProgress(now time.Duration, party proof.PartyID
 // AddReport replaces the report of an authenticated party node.
 func (controller *Controller) AddReport(now time.Duration, reporter proof.NodeID, report Report) {
 	controller.reports[reporter] = receivedReport{report, now}
-	if report.Delay >= policies[0].behindDelay {
-		controller.nextUpdateTime = controller.lastUpdateTime + SampleInterval
+	if report.Delay >= policies[0].behindDelay && len(controller.throttles) == 0 {
+		controller.nextUpdateTime = controller.lastUpdateTime + minSampleInterval
 	}
 }
 

@@ -9,11 +9,13 @@ import (
 )
 
 const (
-	// Replay is overloaded once it has been late for lateDuration, or severely late in severeUpdateCount consecutive
-	// updates, and the ordered traffic needs at least minOverload of its time. Nodes that only catch up are not overloaded.
+	// Replay is overloaded once it has been late for lateDuration, or severely late for severeDuration, and the ordered
+	// traffic needs at least minOverload of its time. Nodes that only catch up are not overloaded. From a load
+	// of minSuddenOverload on, severe lateness counts at once.
 	lateDuration      = time.Second
-	severeUpdateCount = 2
+	severeDuration    = 2 * SampleInterval
 	minOverload       = 0.95
+	minSuddenOverload = 3
 	// A backlog above the target is planned to drain in drainTimeFactor times the target. A shorter time oscillates,
 	// because a delay is reported only when its batch is replayed.
 	drainTimeFactor = 10
@@ -63,11 +65,10 @@ var policies = [...]policy{
 // regulator keeps the nodes of one role near their target delay.
 type regulator struct {
 	policy
-	// lateSince is NoDeadline while they are not late.
-	lateSince            time.Duration
-	severeCount          int
-	minorityInfluenceEnd time.Duration
-	limits               map[proof.PartyID]*limit
+	// lateSince and severeSince are NoDeadline while the nodes are not that late.
+	lateSince, severeSince time.Duration
+	minorityInfluenceEnd   time.Duration
+	limits                 map[proof.PartyID]*limit
 }
 
 type limit struct {
@@ -148,14 +149,15 @@ func (r *regulator) detectOverload(now, delay time.Duration, totalShare float64)
 	// The batches that have arrived during delay need totalShare times as long.
 	expectedDelay := delay.Seconds() * max(1, totalShare)
 	if expectedDelay < r.lateDelay.Seconds() || delay < r.behindDelay {
-		r.lateSince, r.severeCount = NoDeadline, 0
+		r.lateSince, r.severeSince = NoDeadline, NoDeadline
 		return false
 	}
-	r.lateSince = min(r.lateSince, now)
-	if r.severeCount++; expectedDelay < r.severeDelay.Seconds() || totalShare < minOverload {
-		r.severeCount = 0
+	r.lateSince, r.severeSince = min(r.lateSince, now), min(r.severeSince, now)
+	if expectedDelay < r.severeDelay.Seconds() || totalShare < minOverload {
+		r.severeSince = NoDeadline
 	}
-	return r.severeCount >= severeUpdateCount || now-r.lateSince >= lateDuration && totalShare >= minOverload
+	return now-r.severeSince >= severeDuration || now-r.lateSince >= lateDuration && totalShare >= minOverload ||
+		r.severeSince != NoDeadline && totalShare >= minSuddenOverload
 }
 
 func (r *regulator) throttleParties(now, delay time.Duration, loads []partyLoad) {

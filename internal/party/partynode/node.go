@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/vinterhall/vinterdb/internal/network/admission"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/node"
@@ -111,7 +110,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	runtime.SetTokenAuthenticator(partyNode.tokenGate.authenticateToken)
 	runtime.ServeMembership(store)
 	statesync.Serve(runtime.Endpoint, partyNode.State)
-	partyNode.replayMeter = &replayMeter{partyNode: partyNode, startTime: time.Now(), meter: admission.NewMeter(runtime.Self.Role)}
+	partyNode.replayMeter = newReplayMeter(partyNode)
 	runtime.Metrics.MustRegister(usageCollector{store, partyNode.State}, partyNode.replayMeter)
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", partyNode.committedCount.Load)
 	runtime.RegisterCounter("aborted_transactions_total", "Replayed transactions of all parties that aborted.", partyNode.abortedCount.Load)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/admission"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/internal/replay"
@@ -21,13 +20,18 @@ var (
 
 // replayMeter runs an admission.Meter on the node's replay. It implements prometheus.Collector.
 type replayMeter struct {
-	partyNode *Node
-	startTime time.Time
+	partyNode     *Node
+	startTime     time.Time
+	urgentReports chan struct{}
 
 	mutex sync.Mutex
 	meter *admission.Meter
 	// lastArrivalTime is that of the newest replayed batch whose arrival is known.
 	lastArrivalTime time.Duration
+}
+
+func newReplayMeter(partyNode *Node) *replayMeter {
+	return &replayMeter{partyNode: partyNode, startTime: time.Now(), urgentReports: make(chan struct{}, 1), meter: admission.NewMeter(partyNode.runtime.Self.Role)}
 }
 
 // findArrivalTime requires the mutex. The subscriber forgets a batch that is far behind, which then counts as having
@@ -52,7 +56,12 @@ func (m *replayMeter) observeBatch(batch *proof.Batch, result *replay.Result) {
 		m.meter.AddWork(wait.Party, 0, wait.Duration)
 	}
 	m.lastArrivalTime = m.findArrivalTime(batch.Header.Height)
-	m.meter.FinishBatch(m.lastArrivalTime, time.Since(m.startTime))
+	if isReportUrgent := m.meter.FinishBatch(m.lastArrivalTime, time.Since(m.startTime)); isReportUrgent {
+		select {
+		case m.urgentReports <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // measureDelay requires the mutex.
@@ -72,8 +81,11 @@ func (partyNode *Node) ReportReplay(ctx context.Context, log *logclient.Client) 
 		if err := partyNode.Ledger.WaitForHeight(ctx, sampledHeight+1); err != nil {
 			return err
 		}
-		if err := notify.Sleep(ctx, admission.SampleInterval); err != nil {
-			return err
+		select {
+		case <-time.After(admission.SampleInterval):
+		case <-m.urgentReports:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 		sampledHeight = partyNode.State.Height()
 		m.mutex.Lock()

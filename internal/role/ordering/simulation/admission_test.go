@@ -30,8 +30,11 @@ type replayer struct {
 	height     proof.Height
 	// pausedUntil delays the arrival of all batches, as a partition does.
 	pausedUntil time.Duration
+	// frozenUntil stops the process, in the middle of a batch.
+	frozenUntil time.Duration
 	// maxDelay is the longest time from the arrival of a batch to the end of its replay.
-	maxDelay time.Duration
+	maxDelay       time.Duration
+	nextSampleTime time.Duration
 }
 
 func (r *replayer) findArrivalTime() (time.Duration, bool) {
@@ -58,19 +61,34 @@ func (r *replayer) replayNextBatch() {
 		parties[index], durations[index] = sender.Party, time.Duration(len(submission.Transactions))*r.getCost(sender.Party)
 		totalDuration += durations[index]
 	}
-	w.schedule(totalDuration/2+w.drawDuration(totalDuration+1), func() {
+	totalDuration = totalDuration/2 + w.drawDuration(totalDuration+1)
+	if w.now < r.frozenUntil && len(submissions) > 0 {
+		durations[0], totalDuration = r.frozenUntil-w.now, totalDuration+r.frozenUntil-w.now
+	}
+	w.schedule(totalDuration, func() {
 		for index := range submissions {
 			r.meter.AddWork(parties[index], admission.GetWeight(&submissions[index]), durations[index])
 		}
-		r.meter.FinishBatch(arrivalTime, w.now)
+		isReportUrgent := r.meter.FinishBatch(arrivalTime, w.now)
 		r.height, r.maxDelay = r.height+1, max(r.maxDelay, w.now-arrivalTime)
+		if isReportUrgent {
+			r.sendReport()
+		}
 		r.replayNextBatch()
 	})
 }
 
 func (r *replayer) sendReport() {
 	w := r.world
-	w.schedule(admission.SampleInterval, r.sendReport)
+	r.nextSampleTime = w.now + admission.SampleInterval
+	w.schedule(admission.SampleInterval, func() {
+		if w.now == r.nextSampleTime {
+			r.sendReport()
+		}
+	})
+	if w.now < r.frozenUntil {
+		return
+	}
 	var delay time.Duration
 	if arrivalTime, hasArrived := r.findArrivalTime(); hasArrived {
 		delay = w.now - arrivalTime
@@ -187,9 +205,10 @@ func TestOnlyAFloodingPartyIsThrottled(t *testing.T) {
 		factor                  float64
 		maxDelay, maxLaterDelay time.Duration
 	}{
-		{proof.RoleReplica, 1, 400 * time.Millisecond, 200 * time.Millisecond},
+		{proof.RoleReplica, 1, 500 * time.Millisecond, 200 * time.Millisecond},
 		{proof.RoleReplica, 2, 700 * time.Millisecond, 200 * time.Millisecond},
-		{proof.RoleReplica, 5, 1500 * time.Millisecond, 200 * time.Millisecond},
+		{proof.RoleReplica, 5, 1100 * time.Millisecond, 200 * time.Millisecond},
+		{proof.RoleReplica, 10, 1700 * time.Millisecond, 200 * time.Millisecond},
 		{proof.RoleVerifier, 2, 1700 * time.Millisecond, 1500 * time.Millisecond},
 	} {
 		t.Run(fmt.Sprint(test.role, "/", test.factor), func(t *testing.T) {
@@ -259,6 +278,40 @@ func TestSlowOrReturningPartiesCauseNoThrottle(t *testing.T) {
 	w.startFlood(2, w.listReplayers(proof.RoleReplica, 5))
 	w.rates[floodingParty] = 600
 	w.runFor(2 * time.Second)
+	w.requireThrottledParties(t)
+}
+
+func TestRareExpensiveTransactionsAreThrottled(t *testing.T) {
+	t.Parallel()
+	w := newLoadedWorld(t, *firstSeed)
+	slowNodes := w.listReplayers(proof.RoleReplica, 2)
+	for _, r := range slowNodes {
+		submissionCount := 0
+		r.getCost = func(party proof.PartyID) time.Duration {
+			if party == floodingParty {
+				if submissionCount++; submissionCount%40 == 0 {
+					return 200 * time.Millisecond
+				}
+			}
+			return ordinaryCost
+		}
+	}
+	w.runFor(8 * time.Second)
+	t.Logf("longest delay %s", findMedianDelay(slowNodes))
+	require.True(t, w.wasThrottled[floodingParty])
+	require.Len(t, w.refusedCounts, 1)
+	require.Less(t, findMedianDelay(slowNodes), 2*time.Second)
+}
+
+func TestPausesOfAllNodesCauseNoThrottle(t *testing.T) {
+	t.Parallel()
+	w := newLoadedWorld(t, *firstSeed)
+	for _, pause := range []time.Duration{40 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond, time.Second} {
+		for _, r := range w.replayers {
+			r.frozenUntil = w.now + pause
+		}
+		w.runFor(2*pause + 2*time.Second)
+	}
 	w.requireThrottledParties(t)
 }
 
