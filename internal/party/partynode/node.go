@@ -64,14 +64,15 @@ type Node struct {
 	replayMeter *replayMeter
 	roots       *rootChecker // nil on a verifier
 	// isRebuilding is set while a damaged state awaits its replacement.
-	isRebuilding    atomic.Bool
-	runtime         *node.Runtime
-	options         Options
-	corruption      atomic.Pointer[error]
-	replayer        atomic.Pointer[replay.Replayer]
-	committedCount  atomic.Uint64
-	abortedCount    atomic.Uint64
-	earlyBatchCount atomic.Uint64
+	isRebuilding      atomic.Bool
+	runtime           *node.Runtime
+	options           Options
+	corruption        atomic.Pointer[error]
+	replayer          atomic.Pointer[replay.Replayer]
+	committedCount    atomic.Uint64
+	abortedCount      atomic.Uint64
+	earlyBatchCount   atomic.Uint64
+	stalledBatchCount atomic.Uint64
 
 	pruningPassCount atomic.Uint64
 	maxSealedHeight  atomic.Uint64
@@ -115,6 +116,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", partyNode.committedCount.Load)
 	runtime.RegisterCounter("aborted_transactions_total", "Replayed transactions of all parties that aborted.", partyNode.abortedCount.Load)
 	runtime.RegisterCounter("early_batches_total", "Replayed batches whose preparation began before their checkpoint arrived.", partyNode.earlyBatchCount.Load)
+	runtime.RegisterCounter("disk_stalled_batches_total", "Replayed batches whose execution waited for a read from the disk.", partyNode.stalledBatchCount.Load)
 	runtime.RegisterCounter("pruning_passes_total", "Attempts to delete or seal expired history.", partyNode.pruningPassCount.Load)
 	runtime.RegisterGauge("pruned_height", "Height below which this node may read history from its verifier.", func() float64 { return float64(partyNode.GetStatus().PrunedHeight) })
 	runtime.RegisterGauge("ledger_fetch_state", "How this node gets batches: 0 from a sibling, 1 as a stream, 2 as ranges because its party lags.", func() float64 {

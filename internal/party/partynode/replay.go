@@ -38,9 +38,12 @@ func (partyNode *Node) replayLedger(ctx context.Context, onApplied func(*proof.B
 		if result.WasPreparedEarly {
 			partyNode.earlyBatchCount.Add(1)
 		}
+		if result.DiskWait > 0 {
+			partyNode.stalledBatchCount.Add(1)
+		}
 		if durations := result.Durations; durations.Total() >= minSlowBatchDuration {
 			partyNode.runtime.Logger.Info("slow batch", "height", batch.Header.Height, "transactions", len(result.Outcomes), "bytes", len(batch.Encoded),
-				"prepare", durations.Prepare, "execute", durations.Execute, "commit", durations.Commit)
+				"prepare", durations.Prepare, "execute", durations.Execute, "commit", durations.Commit, "disk_wait", result.DiskWait)
 		}
 		if onApplied == nil {
 			return nil
