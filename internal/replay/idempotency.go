@@ -1,6 +1,8 @@
 package replay
 
 import (
+	"slices"
+
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -38,13 +40,26 @@ func (executor *executor) readIdempotencyRecord(key *catalog.IdempotencyKey) (ca
 }
 
 func (executor *executor) stageIdempotencyRecord(key *catalog.IdempotencyKey, record catalog.IdempotencyRecord) error {
-	row := key.EncodeRow(record)
 	if !key.IsExpiring() {
-		return executor.stageSystemRow(row)
+		return executor.stageSystemRow(key.EncodeRow(record))
 	}
-	if executor.keyBucket == nil || executor.keyBucket.ID != row.Table {
-		executor.keyBucket = catalog.NewKeyBucketSchema(row.Table)
+	if id := catalog.GetKeyBucketID(key.Day); executor.keyBucket == nil || executor.keyBucket.ID != id {
+		executor.keyBucket = catalog.NewKeyBucketSchema(id)
 	}
-	executor.changes.stageChange(executor.keyBucket, row.Key, nil, row.Data, table.AllColumns)
-	return executor.chargeWork(workPerLookup + len(row.Data))
+	executor.rowBuffer = record.AppendBucketRow(executor.rowBuffer[:0])
+	executor.changes.stageChange(executor.keyBucket, key.BucketRowKey, nil, executor.retained.copyBytes(executor.rowBuffer), table.AllColumns)
+	return executor.chargeWork(workPerLookup + len(executor.rowBuffer))
+}
+
+// buildIdempotencyKey encodes a transaction's key in the decoder's memory. The primary key that replay may write outlives that.
+func (decoder *bodyDecoder) buildIdempotencyKey(party proof.PartyID, text []byte) catalog.IdempotencyKey {
+	start, length := len(decoder.keyBytes), catalog.CountIdempotencyKeyBytes(text)
+	decoder.keyBytes = slices.Grow(decoder.keyBytes, length)[:start+length]
+	key := catalog.BuildIdempotencyKey(slices.Clip(decoder.keyBytes[start:]), party, text, decoder.Rules.ExpiresIdempotencyKeys())
+	if key.IsExpiring() {
+		key.BucketRowKey = decoder.keys.copyBytes(key.BucketRowKey)
+	} else {
+		key.PermanentRowKey = decoder.keys.copyBytes(key.PermanentRowKey)
+	}
+	return key
 }

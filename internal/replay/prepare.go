@@ -39,6 +39,7 @@ type bodyDecoder struct {
 	signatureChecks []proof.SignatureCheck
 	submissions     txbody.Slab[preparedSubmission]
 	bodies          txbody.Slab[preparedBody]
+	keyBytes        []byte
 }
 
 type preparedSubmission struct {
@@ -117,6 +118,7 @@ func (replayer *Replayer) releaseBodies(prepared *Prepared) {
 		decoder.Reset()
 		decoder.submissions.Reset()
 		decoder.bodies.Reset()
+		decoder.keyBytes = truncateScratch(decoder.keyBytes)
 		decoder.derivedRows.Reset()
 		replayer.decoderPool.Put(decoder)
 	}
@@ -131,7 +133,7 @@ func (prepared *Prepared) prepareGroup(start, end int, decoder *bodyDecoder, wor
 		*submission = prepareSubmission(&prepared.Batch.Submissions[i], decoder.signatureChecks[i-start].IsValid, prepared.membership, decoder)
 		for j := range submission.bodies {
 			if key := submission.Transactions[j].IdempotencyKey; len(key) > 0 {
-				submission.bodies[j].idempotencyKey = catalog.NewIdempotencyKey(submission.party.ID, key, decoder.Rules.ExpiresIdempotencyKeys())
+				submission.bodies[j].idempotencyKey = decoder.buildIdempotencyKey(submission.party.ID, key)
 			}
 			decoder.resolveBody(&submission.bodies[j], prepared.assumedCatalog, workerCount)
 		}

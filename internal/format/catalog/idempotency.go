@@ -33,8 +33,16 @@ type IdempotencyKey struct {
 
 // NewIdempotencyKey takes key as a permanent one unless canExpire is set. The result aliases key.
 func NewIdempotencyKey(party proof.PartyID, key []byte, canExpire bool) IdempotencyKey {
+	return BuildIdempotencyKey(make([]byte, 0, CountIdempotencyKeyBytes(key)), party, key, canExpire)
+}
+
+// CountIdempotencyKeyBytes returns the usual size of both primary keys of key.
+func CountIdempotencyKeyBytes(key []byte) int { return 2*len(key) + numberBytes }
+
+// BuildIdempotencyKey is NewIdempotencyKey, with the primary keys in buffer as far as they fit.
+func BuildIdempotencyKey(buffer []byte, party proof.PartyID, key []byte, canExpire bool) IdempotencyKey {
 	values := []table.Value{newNumber(party), table.NewBytes(key)}
-	buffer := IdempotencyKeys.AppendPrimaryKey(make([]byte, 0, 2*len(key)+numberBytes), values)
+	buffer = IdempotencyKeys.AppendPrimaryKey(buffer[:0], values)
 	result := IdempotencyKey{PermanentRowKey: slices.Clip(buffer), party: party, text: key}
 	if day, isExpiring := proof.ParseExpiringKey(key); isExpiring && canExpire {
 		result.Day, values[1] = day, table.NewBytes(proof.GetExpiringKeySuffix(key))
@@ -46,12 +54,16 @@ func NewIdempotencyKey(party proof.PartyID, key []byte, canExpire bool) Idempote
 // IsExpiring reports whether the key's record belongs in the bucket of its Day.
 func (key *IdempotencyKey) IsExpiring() bool { return key.BucketRowKey != nil }
 
+// AppendBucketRow appends the row that stores the record of an expiring key.
+func (record IdempotencyRecord) AppendBucketRow(buffer []byte) []byte {
+	buffer = table.AppendField(buffer, keyBucket.Columns[2].ID, newNumber(record.Position))
+	return table.AppendField(buffer, keyBucket.Columns[3].ID, newNumber(record.FenceHeight))
+}
+
 // EncodeRow returns a row of IdempotencyKeys, or of the key's bucket.
 func (key *IdempotencyKey) EncodeRow(record IdempotencyRecord) Row {
 	if key.IsExpiring() {
-		data := table.AppendField(make([]byte, 0, bucketRowBytes), keyBucket.Columns[2].ID, newNumber(record.Position))
-		data = table.AppendField(data, keyBucket.Columns[3].ID, newNumber(record.FenceHeight))
-		return Row{Table: GetKeyBucketID(key.Day), Key: key.BucketRowKey, Data: data}
+		return Row{Table: GetKeyBucketID(key.Day), Key: key.BucketRowKey, Data: record.AppendBucketRow(make([]byte, 0, bucketRowBytes))}
 	}
 	values := []table.Value{newNumber(key.party), table.NewBytes(key.text), newNumber(record.Position), newNumber(record.FenceHeight)}
 	return Row{Table: IdempotencyKeysID, Key: key.PermanentRowKey, Data: IdempotencyKeys.AppendRow(make([]byte, 0, len(key.text)+numberBytes), values)}
