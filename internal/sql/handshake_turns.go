@@ -10,29 +10,19 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/priority"
 )
 
-// maxRankedTurnCount exceeds the turns of any ordinary handshake. A client that sends its bytes one by one then
-// loses the rank of its arrival.
-const maxRankedTurnCount = 8
-
-// handshakeSocket runs the computation after each Read of a handshake in a turn of the scheduler. A silent client has
-// no turn. Handshakes that began earlier go first, so a flood of them ends one by one instead of all timing out.
+// handshakeSocket runs the computation after each Read of a handshake in a turn of the scheduler. A silent client has no turn.
 type handshakeSocket struct {
 	net.Conn
 	ctx context.Context
 	// scheduler is nil after the handshake.
-	scheduler      *priority.Scheduler
-	task           priority.Task
-	rank, deadline time.Time
-	turnCount      int
+	scheduler *priority.Scheduler
+	task      priority.Task
+	deadline  time.Time
 }
 
 func (socket *handshakeSocket) waitForTurn() error {
 	start := time.Now()
-	if socket.turnCount == 0 || socket.turnCount >= maxRankedTurnCount {
-		socket.rank = start
-	}
-	socket.turnCount++
-	socket.task.WaitForTurn(socket.ctx, socket.scheduler, socket.rank)
+	socket.task.WaitForTurn(socket.ctx, socket.scheduler)
 	if socket.deadline.IsZero() {
 		return nil
 	}

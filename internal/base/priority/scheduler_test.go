@@ -80,19 +80,24 @@ func TestShortComputationNeedsNoTurn(t *testing.T) {
 	})
 }
 
-func TestTurnsFollowTheRanksAndExpire(t *testing.T) {
+func TestYoungTaskPassesOldOnesAndAbandonedTurnsExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		machine, start, order := newMachineModel(2, 1), time.Now(), make(chan int, 4)
-		new(Task).WaitForTurn(t.Context(), &machine.Scheduler, start)
-		for _, rank := range []int{2, 0, 3, 1} {
+		machine, start, order := newMachineModel(2, 1), time.Now(), make(chan string, 4)
+		new(Task).WaitForTurn(t.Context(), &machine.Scheduler)
+		queueTask := func(name string, task *Task) {
 			go func() {
-				new(Task).WaitForTurn(t.Context(), &machine.Scheduler, start.Add(time.Duration(rank)))
-				order <- rank
+				task.WaitForTurn(t.Context(), &machine.Scheduler)
+				order <- name
 			}()
+			time.Sleep(time.Microsecond)
 		}
-		for expected := range cap(order) {
+		queueTask("first old", &Task{turnCount: maxYoungTurnCount})
+		queueTask("first young", new(Task))
+		queueTask("second old", &Task{turnCount: maxYoungTurnCount})
+		queueTask("second young", new(Task))
+		for index, expected := range []string{"first young", "second young", "first old", "second old"} {
 			require.Equal(t, expected, <-order)
-			require.Equal(t, time.Duration(expected+1)*turnExpiry, time.Since(start))
+			require.Equal(t, time.Duration(index+1)*turnExpiry, time.Since(start))
 		}
 	})
 }

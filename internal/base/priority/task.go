@@ -10,13 +10,19 @@ const (
 	unscheduledDuration = 3 * time.Millisecond
 	// callsPerClockReading keeps short computations from reading the clock at all.
 	callsPerClockReading = 4
+	// In its first maxYoungTurnCount turns, a task passes the older ones that have waited for less than youngLead.
+	// That exceeds the turns of any ordinary handshake.
+	maxYoungTurnCount = 16
+	youngLead         = time.Second
 )
 
 // Task is one goroutine's use of a Scheduler. The zero value is ready.
 type Task struct {
-	turn      *turn
-	turnEnd   time.Time
-	callCount uint
+	turn                 *turn
+	turnEnd              time.Time
+	callCount, turnCount uint
+	// rank orders the waiting tasks.
+	rank time.Time
 }
 
 // YieldIfDue is called between the steps of a computation, which should be much shorter than a millisecond. Once
@@ -29,15 +35,21 @@ func (task *Task) YieldIfDue(ctx context.Context, scheduler *Scheduler) {
 	if task.turnEnd.IsZero() {
 		task.turnEnd = time.Now().Add(unscheduledDuration)
 	} else if time.Until(task.turnEnd) <= 0 {
-		task.WaitForTurn(ctx, scheduler, time.Now())
+		task.WaitForTurn(ctx, scheduler)
 		task.turnEnd = time.Now().Add(turnDuration)
 	}
 }
 
-// WaitForTurn ends the task's turn, if it has one, and waits for the next or for the end of ctx. Tasks
-// with an earlier rank go first.
-func (task *Task) WaitForTurn(ctx context.Context, scheduler *Scheduler, rank time.Time) {
-	next := &turn{rank: rank, granted: make(chan struct{})}
+// WaitForTurn ends the task's turn, if it has one, and waits for the next or for the end of ctx. Young tasks run
+// in order of arrival, so a flood of them ends one by one instead of all timing out. The others take turns in a round.
+func (task *Task) WaitForTurn(ctx context.Context, scheduler *Scheduler) {
+	if task.turnCount == 0 {
+		task.rank = time.Now().Add(-youngLead)
+	} else if task.turnCount >= maxYoungTurnCount {
+		task.rank = time.Now()
+	}
+	task.turnCount++
+	next := &turn{rank: task.rank, granted: make(chan struct{})}
 	scheduler.replaceTurn(task.turn, next)
 	task.turn = next
 	select {

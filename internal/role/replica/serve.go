@@ -93,6 +93,9 @@ func (r *replica) serveSQL(ctx context.Context) error {
 	r.runtime.RegisterGauge("withdrawal", "1 while this slow node has left the commit path, and 2 while it also moves its clients to its siblings.", func() float64 {
 		return float64(r.siblings.GetWithdrawal())
 	})
+	r.runtime.RegisterGauge("replay_cost_seconds", "Recent time of replay's serial stage per transaction. It is equal on equally fast machines.", func() float64 {
+		return r.siblings.GetReplayCost().Seconds()
+	})
 	r.server.Store(server)
 	return server.Serve(ctx)
 }

@@ -28,12 +28,13 @@ func (session *Session) evictSession(statement *parse.Statement) error {
 }
 
 // CloseIdleSessions closes the movable connections that have been idle for a while. A pool replaces those without an error.
+// Call it on the goroutine that calls CloseAbandonedSessions.
 func (engine *Engine) CloseIdleSessions() {
 	now := time.Now()
 	for _, session := range engine.listSessions() {
 		process := &session.process
 		process.mutex.Lock()
-		if !process.isRunning && !process.isClosed && !process.isPinned.Load() && now.Sub(process.startTime) >= minEvictedIdleDuration {
+		if !process.isRunning && !process.isClosed && !process.isPinned.Load() && session.conn.GetIdleDuration(now) >= minEvictedIdleDuration {
 			session.interruptLocked(true)
 		}
 		process.mutex.Unlock()

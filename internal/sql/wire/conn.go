@@ -27,7 +27,7 @@ const (
 	flushThreshold = 64 << 10
 )
 
-// Conn is one client connection. Only Close, IsDisconnected and IsStalled may run concurrently with
+// Conn is one client connection. Only Close, IsDisconnected, IsStalled and GetIdleDuration may run concurrently with
 // other methods.
 type Conn struct {
 	// Status is sent with every OK packet and at the end of every result set.

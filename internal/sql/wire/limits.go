@@ -25,7 +25,7 @@ type stallDetector struct {
 	// progress is the current Wait plus waitCount times the number of earlier ones.
 	progress atomic.Uint64
 	timeouts [waitCount]atomic.Int64
-	// Only IsStalled uses sample and sampleTime.
+	// Only sampleWait uses sample and sampleTime.
 	sample     uint64
 	sampleTime time.Time
 }
@@ -42,12 +42,25 @@ func (conn *Conn) SetTimeout(wait Wait, timeout time.Duration) {
 // IsStalled reports whether the current wait has exceeded its timeout. One goroutine may call it periodically
 // while commands run.
 func (conn *Conn) IsStalled(now time.Time) bool {
-	detector := &conn.stalls
+	wait, duration := conn.stalls.sampleWait(now)
+	timeout := time.Duration(conn.stalls.timeouts[wait].Load())
+	return timeout > 0 && duration >= timeout
+}
+
+// GetIdleDuration returns for how long at least the client has had its last reply without sending a command. Only the
+// goroutine that calls IsStalled may call it.
+func (conn *Conn) GetIdleDuration(now time.Time) time.Duration {
+	if wait, duration := conn.stalls.sampleWait(now); wait == WaitForCommand {
+		return duration
+	}
+	return 0
+}
+
+func (detector *stallDetector) sampleWait(now time.Time) (Wait, time.Duration) {
 	if progress := detector.progress.Load(); progress != detector.sample {
 		detector.sample, detector.sampleTime = progress, now
 	}
-	timeout := time.Duration(detector.timeouts[detector.sample%uint64(waitCount)].Load())
-	return timeout > 0 && now.Sub(detector.sampleTime) >= timeout
+	return Wait(detector.sample % uint64(waitCount)), now.Sub(detector.sampleTime)
 }
 
 // readFrame fills frame in steps, each of which starts a new wait.

@@ -40,6 +40,13 @@ func chooseWithdrawal(previous Withdrawal, isSlow bool, healthyCount, siblingCou
 // GetWithdrawal takes no lock.
 func (group *Group) GetWithdrawal() Withdrawal { return Withdrawal(group.withdrawal.Load()) }
 
+// GetReplayCost returns the replay time per transaction in the last period that had any.
+func (group *Group) GetReplayCost() time.Duration {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	return group.health.replayCost
+}
+
 // watchSlowness runs until ctx ends. A healthy node with an idle ledger takes no samples.
 func (group *Group) watchSlowness(ctx context.Context) {
 	for isSettled := true; ; {
