@@ -110,6 +110,9 @@ func (server *Server) Serve(ctx context.Context) error {
 	}
 }
 
+// CountConnections includes those in their handshake.
+func (server *Server) CountConnections() int { return int(server.connectionCount.Load()) }
+
 // GetQueueDelay returns how long the oldest request outside a transaction has waited for a worker.
 func (server *Server) GetQueueDelay() time.Duration {
 	if dispatcher := server.dispatcher.Load(); dispatcher != nil {

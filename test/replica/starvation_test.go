@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	replicasibling "github.com/vinterhall/vinterdb/internal/role/replica/sibling"
 )
 
 func checkLogMatches(member cluster.Node, pattern string) error {
@@ -42,6 +43,9 @@ func TestStarvedRelayLeavesTheCommitPathUntilItRecovers(t *testing.T) {
 	siblingNames := slices.DeleteFunc(slices.Clone(replicaNames), func(name string) bool { return name == relay.Name })
 	db := network.OpenDB(siblingNames[0])
 	executeStatements(t, db, "CREATE TABLE counter (id INT PRIMARY KEY, n INT)", "INSERT INTO counter VALUES (1, 0)")
+	for range replicasibling.MinMovedConnectionCount {
+		network.Dial(relay.Name, sqlclient.Options{})
+	}
 	go func() {
 		for t.Context().Err() == nil {
 			_, _ = db.ExecContext(t.Context(), "UPDATE counter SET n = n + 1 WHERE id = 1")

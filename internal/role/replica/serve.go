@@ -109,6 +109,9 @@ func (r *replica) getQueueDelay() time.Duration {
 
 func (r *replica) getLoad() sibling.Load {
 	load := sibling.Load{QueueDelay: r.getQueueDelay()}
+	if server := r.server.Load(); server != nil {
+		load.ConnectionCount = server.CountConnections()
+	}
 	nextHeight := r.applied.Load().height + 1
 	if arrivalTime, found := r.partyNode.Subscriber.FindArrivalTime(nextHeight); found {
 		load.ReplayDelay = time.Since(arrivalTime)

@@ -13,7 +13,8 @@ const (
 	maxDelay = 25 * time.Millisecond
 	// maxReplayDelay is more than the node's own clients can cause, because replay has priority over them.
 	maxReplayDelay = 250 * time.Millisecond
-	// A period is late if the node was for 1/lateShareDivisor of it. One pause, however long, falls into one period.
+	// A period is late if the node was for 1/lateShareDivisor of it. It can be slow only at twice that, so that noise on all
+	// machines seldom makes one slow and the others healthy. One pause, however long, falls into one period.
 	minPeriodDuration = 500 * time.Millisecond
 	lateShareDivisor  = 10
 	// A node is slow after minSlowPeriodCount of the last windowPeriodCount periods, until recoveryPeriodCount
@@ -24,10 +25,11 @@ const (
 	slowCostPercent = 150
 )
 
-// Load is what a node's work is waiting for at one instant.
+// Load is a node's work at one instant.
 type Load struct {
 	// QueueDelay is the wait of the oldest SQL request for a core, and ReplayDelay that of the oldest batch for replay.
 	QueueDelay, ReplayDelay time.Duration
+	ConnectionCount         int
 }
 
 // health is what a node tells its siblings after each period.
@@ -72,23 +74,26 @@ func (detector *slownessDetector) addSample(elapsed, timerDelay time.Duration, l
 	return current.duration >= minPeriodDuration
 }
 
-// endPeriod takes the lowest replayCost of a healthy sibling, or 0.
+// endPeriod takes the highest replayCost of a healthy sibling, or 0.
 func (detector *slownessDetector) endPeriod(siblingCost time.Duration) health {
 	ended := detector.current
 	if ended.replayedCount > 0 {
 		detector.replayCost = ended.replayDuration / time.Duration(ended.replayedCount)
 	}
 	detector.current, detector.latePeriods, detector.slowPeriods = period{}, detector.latePeriods<<1, detector.slowPeriods<<1
-	if threshold := ended.duration / lateShareDivisor; ended.lateDuration >= threshold {
+	lateThreshold, isCostly := ended.duration/lateShareDivisor, siblingCost > 0 && 100*detector.replayCost >= slowCostPercent*siblingCost
+	if ended.lateDuration >= lateThreshold {
 		detector.latePeriods |= 1
-		if ended.stalledDuration >= threshold || siblingCost > 0 && 100*detector.replayCost >= slowCostPercent*siblingCost {
-			detector.slowPeriods |= 1
-		}
+	}
+	if ended.stalledDuration >= 2*lateThreshold || isCostly && ended.lateDuration >= 2*lateThreshold {
+		detector.slowPeriods |= 1
 	}
 	detector.isSlow = countRecent(detector.slowPeriods, windowPeriodCount) >= minSlowPeriodCount ||
 		detector.isSlow && countRecent(detector.slowPeriods, recoveryPeriodCount) > 0
 	return health{!detector.isSlow && countRecent(detector.latePeriods, windowPeriodCount) <= maxLatePeriodCount, detector.replayCost}
 }
+
+func (detector *slownessDetector) wasLastPeriodSlow() bool { return detector.slowPeriods&1 != 0 }
 
 // isSettled reports whether samples can pause until the next batch.
 func (detector *slownessDetector) isSettled() bool {

@@ -35,10 +35,11 @@ func TestSlownessNeedsDelayAndASlowMachine(t *testing.T) {
 	}{
 		"healthy":                 {machineModel{replayCost: siblingCost}, false, true},
 		"short pauses":            {machineModel{pause: maxDelay}, false, true},
+		"noise":                   {machineModel{pause: 2 * maxDelay}, false, false},
 		"long pauses":             {machineModel{pause: 300 * time.Millisecond}, true, false},
 		"half speed, light load":  {machineModel{replayCost: 2 * siblingCost}, false, true},
 		"half speed, heavy load":  {machineModel{replayCost: 2 * siblingCost, load: Load{QueueDelay: 2 * maxDelay}}, true, false},
-		"full speed, overloaded":  {machineModel{replayCost: siblingCost, load: Load{time.Second, 2 * maxDelay}}, false, false},
+		"full speed, overloaded":  {machineModel{replayCost: siblingCost, load: Load{QueueDelay: time.Second, ReplayDelay: 2 * maxDelay}}, false, false},
 		"replay stays far behind": {machineModel{load: Load{ReplayDelay: time.Second}}, true, false},
 	} {
 		machine := test.machine
@@ -68,16 +69,22 @@ func TestOneGoodSecondDoesNotEndSlowness(t *testing.T) {
 	require.True(t, machine.isSettled())
 }
 
-func TestClientsMoveOnlyToHalfOfTheParty(t *testing.T) {
-	for _, test := range []struct {
-		previous                   Withdrawal
-		healthyCount, siblingCount int
-		expected                   Withdrawal
+func TestConditionsForMovingClients(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit     func(*withdrawalInput)
+		expected Withdrawal
 	}{
-		{Serving, 0, 0, Serving}, {Serving, 1, 1, MovingClients}, {Serving, 1, 2, LeftCommitPath}, {Serving, 2, 2, MovingClients},
-		{MovingClients, 1, 2, MovingClients}, {MovingClients, 0, 2, Serving},
+		"two healthy siblings": {func(*withdrawalInput) {}, MovingClients},
+		"the only sibling":     {func(input *withdrawalInput) { input.healthyCount, input.siblingCount = 1, 1 }, MovingClients},
+		"one of two siblings":  {func(input *withdrawalInput) { input.healthyCount = 1 }, LeftCommitPath},
+		"few connections":      {func(input *withdrawalInput) { input.connectionCount-- }, LeftCommitPath},
+		"recovering":           {func(input *withdrawalInput) { input.wasLastPeriodSlow = false }, LeftCommitPath},
+		"already moving":       {func(input *withdrawalInput) { *input = withdrawalInput{MovingClients, true, false, 1, 2, 0} }, MovingClients},
+		"no healthy sibling":   {func(input *withdrawalInput) { input.previous, input.healthyCount = MovingClients, 0 }, Serving},
+		"recovered":            {func(input *withdrawalInput) { input.previous, input.isSlow = MovingClients, false }, Serving},
 	} {
-		require.Equal(t, test.expected, chooseWithdrawal(test.previous, true, test.healthyCount, test.siblingCount), "%+v", test)
-		require.Equal(t, Serving, chooseWithdrawal(test.previous, false, test.healthyCount, test.siblingCount), "%+v", test)
+		input := withdrawalInput{Serving, true, true, 2, 2, MinMovedConnectionCount}
+		test.edit(&input)
+		require.Equal(t, test.expected, input.chooseWithdrawal(), name)
 	}
 }

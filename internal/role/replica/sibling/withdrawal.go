@@ -11,6 +11,8 @@ const (
 	sampleInterval = 20 * time.Millisecond
 	// healthLifetime is how long a sibling counts as healthy after it has said so.
 	healthLifetime = 4 * minPeriodDuration
+	// MinMovedConnectionCount spares a shell or a tool, which is no load and may know no other node.
+	MinMovedConnectionCount = 8
 )
 
 // Withdrawal is how much of its work a slow node leaves to its siblings.
@@ -26,12 +28,21 @@ const (
 	MovingClients
 )
 
-// chooseWithdrawal moves clients only to at least half of the party's nodes, so that they do not all end up on one.
-func chooseWithdrawal(previous Withdrawal, isSlow bool, healthyCount, siblingCount int) Withdrawal {
+// withdrawalInput is the situation at the end of a period.
+type withdrawalInput struct {
+	previous                                    Withdrawal
+	isSlow, wasLastPeriodSlow                   bool
+	healthyCount, siblingCount, connectionCount int
+}
+
+// chooseWithdrawal starts to move clients only to at least half of the party's nodes, so that they do not all end up
+// on one, and only while the node still shows its slowness.
+func (input withdrawalInput) chooseWithdrawal() Withdrawal {
 	switch {
-	case !isSlow || healthyCount == 0:
+	case !input.isSlow || input.healthyCount == 0:
 		return Serving
-	case 2*healthyCount > siblingCount || previous == MovingClients:
+	case input.previous == MovingClients,
+		input.wasLastPeriodSlow && 2*input.healthyCount > input.siblingCount && input.connectionCount >= MinMovedConnectionCount:
 		return MovingClients
 	}
 	return LeftCommitPath
@@ -63,7 +74,7 @@ func (group *Group) watchSlowness(ctx context.Context) {
 		elapsed, load := time.Since(start), group.config.GetLoad()
 		group.mutex.Lock()
 		if group.slowness.addSample(elapsed, elapsed-sampleInterval, load) {
-			group.updateWithdrawal(time.Now())
+			group.updateWithdrawal(time.Now(), load.ConnectionCount)
 		}
 		isSettled = group.slowness.isSettled() && group.slowness.current.duration == 0
 		group.mutex.Unlock()
@@ -71,7 +82,7 @@ func (group *Group) watchSlowness(ctx context.Context) {
 }
 
 // updateWithdrawal ends a period. It requires the mutex.
-func (group *Group) updateWithdrawal(now time.Time) {
+func (group *Group) updateWithdrawal(now time.Time, connectionCount int) {
 	var healthyCount int
 	var siblingCost time.Duration
 	for id, sibling := range group.links {
@@ -82,13 +93,12 @@ func (group *Group) updateWithdrawal(now time.Time) {
 			continue
 		}
 		healthyCount++
-		if cost := sibling.health.replayCost; siblingCost == 0 || cost > 0 && cost < siblingCost {
-			siblingCost = cost
-		}
+		siblingCost = max(siblingCost, sibling.health.replayCost)
 	}
 	group.health = group.slowness.endPeriod(siblingCost)
 	previous := group.GetWithdrawal()
-	if next := chooseWithdrawal(previous, group.slowness.isSlow, healthyCount, len(group.links)); next != previous {
+	input := withdrawalInput{previous, group.slowness.isSlow, group.slowness.wasLastPeriodSlow(), healthyCount, len(group.links), connectionCount}
+	if next := input.chooseWithdrawal(); next != previous {
 		group.withdrawal.Store(int32(next))
 		group.changed.Broadcast()
 		group.config.Logger.Warn("the share of this node's work changed", "is_withdrawn", next != Serving, "moves_clients", next == MovingClients,
