@@ -22,6 +22,7 @@ type executor struct {
 	usage         usageMeter
 	sequences     sequenceCache
 	gaps          indexGaps
+	prefixRows    prefixRowCache
 	checks        checkCache
 	workerCount   int
 	jobs          jobIndex
@@ -183,11 +184,17 @@ func (executor *executor) commitChanges() error {
 
 func (executor *executor) addChangesToWindow() {
 	changes := executor.changes.rows
+	if !executor.canCachePrefixRows() {
+		executor.prefixRows.reset()
+	}
 	for i := range changes {
 		change := &changes[i]
 		executor.gaps.excludeEntries(change, &executor.entries)
 		if change.table == nil || change.oldRow == nil && change.newRow == nil {
 			continue
+		}
+		if executor.prefixRows.tables != nil {
+			executor.prefixRows.applyChange(change, &executor.entries)
 		}
 		executor.window.addChange(change, &executor.entries, executor.header.Height, executor.position)
 		if len(changes) > minRowsPerWorker && (i == 0 || changes[i-1].table != change.table) {

@@ -10,6 +10,11 @@ import (
 
 // visitPrefixRows calls visit for the committed rows that have value as their prefix, until it returns false.
 func (executor *executor) visitPrefixRows(prefix indexPrefix, value []byte, visit func(state.Row) bool) error {
+	return executor.visitPrefixEntries(prefix, value, func(row state.Row, _ []byte) bool { return visit(row) })
+}
+
+// visitPrefixEntries is visitPrefixRows with each row's index entry, which is valid during the call of visit.
+func (executor *executor) visitPrefixEntries(prefix indexPrefix, value []byte, visit func(row state.Row, entry []byte) bool) error {
 	if err := executor.chargeWork(workPerScan); err != nil {
 		return err
 	}
@@ -47,7 +52,7 @@ func (executor *executor) visitPrefixRows(prefix indexPrefix, value []byte, visi
 		if row.Data == nil {
 			continue
 		}
-		if !visit(row) {
+		if !visit(row, cursor.lastKey) {
 			return nil
 		}
 	}

@@ -30,6 +30,8 @@ type Options struct {
 	MinOverlapBytes int
 	// MinGapScanTime is the duration from which an empty range of an index is cached. The default is 100 µs.
 	MinGapScanTime time.Duration
+	// MaxPrefixRowBytes bounds the cache of the rows that rules read through an index. The default is 32 MiB.
+	MaxPrefixRowBytes int
 }
 
 // Replayer applies batches to a store, of which it must be the only writer.
@@ -88,8 +90,9 @@ func New(store *state.Store, genesis *proof.Genesis, options Options) (*Replayer
 		decoderPool:     sync.Pool{New: func() any { return new(bodyDecoder) }},
 		executor: executor{
 			store: store, speculator: speculator, window: window, workerCount: options.WorkerCount, budgets: map[proof.PartyID]catalog.WorkBudget{},
-			sequences: sequenceCache{groups: map[uint64]*cachedSequenceGroup{}},
-			gaps:      indexGaps{minScanTime: cmp.Or(options.MinGapScanTime, defaultMinGapScanTime)},
+			sequences:  sequenceCache{groups: map[uint64]*cachedSequenceGroup{}},
+			gaps:       indexGaps{minScanTime: cmp.Or(options.MinGapScanTime, defaultMinGapScanTime)},
+			prefixRows: prefixRowCache{maxBytes: cmp.Or(options.MaxPrefixRowBytes, defaultMaxPrefixRowBytes)},
 		},
 	}, nil
 }

@@ -17,17 +17,20 @@ import (
 )
 
 // BenchmarkRules reports the time of replay's serial stage, and the CPU time of all stages, for a transaction that
-// inserts one booking. Its contract is one of 2,000 recent ones, and has had 1.5 bookings on average.
+// inserts one booking. Its contract is a recent one, which gets bookingsPerContract bookings in all.
 func BenchmarkRules(b *testing.B) {
+	const sumRule = "(SELECT SUM(quantity) FROM bookings WHERE contract = NEW.contract) < 1000"
 	for _, rule := range []struct {
-		name, condition string
-		kind            policy.CheckKind
+		name, condition     string
+		kind                policy.CheckKind
+		bookingsPerContract int64
 	}{
-		{"none", "", 0},
-		{"row", "quantity > 0", policy.InsertCheck},
-		{"lookup", "quantity < (SELECT quantity FROM items WHERE id = NEW.contract)", policy.InsertCheck},
-		{"sum", "(SELECT SUM(quantity) FROM bookings WHERE contract = NEW.contract) < 1000", policy.InsertCheck},
-		{"transaction", "SUM(NEW.quantity) >= SUM(OLD.quantity) GROUP BY contract", policy.TransactionCheck},
+		{"none", "", 0, 3},
+		{"row", "quantity > 0", policy.InsertCheck, 3},
+		{"lookup", "quantity < (SELECT quantity FROM items WHERE id = NEW.contract)", policy.InsertCheck, 3},
+		{"sum", sumRule, policy.InsertCheck, 3},
+		{"sum of a hot contract", sumRule, policy.InsertCheck, 30},
+		{"transaction", "SUM(NEW.quantity) >= SUM(OLD.quantity) GROUP BY contract", policy.TransactionCheck, 3},
 	} {
 		b.Run(rule.name, func(b *testing.B) {
 			ledger := replaytest.New(b, replaytest.Options{State: state.Options{Directory: b.TempDir()}, DiscardsBatches: true})
@@ -38,13 +41,14 @@ func BenchmarkRules(b *testing.B) {
 			} else if rule.condition != "" {
 				setRule(b, ledger, bookings, rule.kind, rule.condition)
 			}
-			measureBookings(b, ledger, items, ledger.CreateTable(1, bookings))
+			measureBookings(b, ledger, items, ledger.CreateTable(1, bookings), rule.bookingsPerContract)
 		})
 	}
 }
 
-func measureBookings(b *testing.B, ledger *replaytest.Ledger, items, bookings *table.Schema) {
-	const bookingsPerBatch, contractsPerBatch, openContractCount = 300, 100, 2000
+func measureBookings(b *testing.B, ledger *replaytest.Ledger, items, bookings *table.Schema, bookingsPerContract int64) {
+	const bookingsPerBatch, openBatchCount = 300, 20
+	contractsPerBatch := bookingsPerBatch / bookingsPerContract
 	random, contractCount, bookingCount := rand.New(rand.NewPCG(1, 6)), int64(0), int64(0)
 	var executeTimes []time.Duration
 	var cpuTime time.Duration
@@ -56,7 +60,7 @@ func measureBookings(b *testing.B, ledger *replaytest.Ledger, items, bookings *t
 		ledger.CommitWrites(1, items, contracts...)
 		transactions := make([]proof.Transaction, bookingsPerBatch)
 		for index := range transactions {
-			write := replaytest.NewInsert(bookings, newIntegers(bookingCount, contractCount-1-random.Int64N(min(contractCount, openContractCount)), 1)...)
+			write := replaytest.NewInsert(bookings, newIntegers(bookingCount, contractCount-1-random.Int64N(min(contractCount, openBatchCount*contractsPerBatch)), 1)...)
 			transactions[index], bookingCount = replaytest.NewTransaction(1, ledger.NewBody(bookings, write)), bookingCount+1
 		}
 		submission := ledger.SignSubmission(ledger.GetReplica(1), transactions...)

@@ -34,7 +34,7 @@ func (reader *subqueryReader) AppendRows(rows [][]byte, access policy.Access, ke
 	}
 	needsMore, err := executor.visitStagedRows(prefix, key, addRow)
 	if needsMore && err == nil {
-		err = executor.visitPrefixRows(prefix, key, func(row state.Row) bool { return executor.changes.findChange(id, row.Key) != nil || addRow(row.Data) })
+		err = executor.visitCachedRows(prefix, key, func(row state.Row) bool { return executor.changes.findChange(id, row.Key) != nil || addRow(row.Data) })
 	}
 	if err == nil && isOverLimit() {
 		err = newLimitAbort(DetailSubqueryRows).withTable(id)
