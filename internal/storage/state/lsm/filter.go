@@ -213,7 +213,7 @@ func (db *DB) visitKeys(space Space, pacer *pacing.Pacer, visit func(key []byte)
 	defer current.release()
 	var merger sortedrun.Merger
 	if content := current.spaces[space]; content != nil {
-		merger = sortedrun.NewSequentialMerger(listRuns(content.runs))
+		merger = sortedrun.NewSequentialMerger(listRuns(content.runs), readAheadBytes)
 	}
 	for entry, count := merger.Next(), 0; entry != nil; entry, count = merger.Next(), count+1 {
 		if count%keysPerStep == 0 {

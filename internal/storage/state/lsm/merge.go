@@ -17,6 +17,8 @@ const (
 	maxRunCount     = 56
 )
 
+const readAheadBytes = 256 << 10
+
 // mergeSchedule says which merges are running. DB.viewMutex guards it, except for longestRunCount.
 type mergeSchedule struct {
 	isMerging                     map[*storedRun]bool
@@ -162,7 +164,7 @@ func (db *DB) mergeRuns(inputs []mergeInput) (err error) {
 func (output *output) writeMergedRun(input *mergeInput) (*storedRun, error) {
 	const entriesPerStep = 512
 	output.beginRun(input.space)
-	merger := sortedrun.NewSequentialMerger(listRuns(input.runs))
+	merger := sortedrun.NewSequentialMerger(listRuns(input.runs), readAheadBytes)
 	for entry, entryCount := merger.Next(), 1; entry != nil; entry, entryCount = merger.Next(), entryCount+1 {
 		if !entry.IsRemoved || !input.includesOldest {
 			output.encoder.Add(entry)

@@ -40,10 +40,15 @@ func selectMergedRuns(runs []*storedRun, maxBytes, seekCount uint64, includesOld
 }
 
 // selectRewrittenFiles returns the files that are more than half unused, and the small ones if those are too many.
-func selectRewrittenFiles(usedBytes map[*runFile]uint64) map[*runFile]bool {
+func selectRewrittenFiles(usedBytes map[*runFile]uint64, isMerging map[*storedRun]bool) map[*runFile]bool {
+	// A file that cannot be emptied yet does not count, or the others would be rewritten until it can.
+	isBusy := map[*runFile]bool{}
+	for run := range isMerging {
+		isBusy[run.file] = true
+	}
 	smallFileCount := 0
-	for _, length := range usedBytes {
-		if length < smallFileBytes {
+	for file, length := range usedBytes {
+		if length < smallFileBytes && !isBusy[file] {
 			smallFileCount++
 		}
 	}
@@ -73,7 +78,7 @@ func (input *mergeInput) countBytes() (length uint64) {
 
 // listDueMerges returns disjoint inputs of at most maxBytes each, without the runs that are being merged.
 func (current *view) listDueMerges(isMerging map[*storedRun]bool, maxBytes uint64) (inputs []mergeInput) {
-	isRewritten := selectRewrittenFiles(current.usedBytes)
+	isRewritten := selectRewrittenFiles(current.usedBytes, isMerging)
 	for space, content := range current.spaces {
 		runs, firstIdle := content.runs, len(content.runs)
 		for firstIdle > 0 && !isMerging[runs[firstIdle-1]] {

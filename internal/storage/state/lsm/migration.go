@@ -26,6 +26,9 @@ func OpenMigrated(options Options, pebblePath string, convert ConvertValue) (*DB
 	fileSystem := options.FS
 	info, err := fileSystem.Stat(pebblePath)
 	if err == nil && !info.IsDir() {
+		if _, err := fileSystem.Stat(fileSystem.PathJoin(options.Directory, manifestName)); errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("%w: %s has no file %q", appendfile.ErrCorrupt, options.Directory, manifestName)
+		}
 		return Open(options)
 	} else if err == nil {
 		if err = copyFromPebble(options, pebblePath, convert); err != nil {

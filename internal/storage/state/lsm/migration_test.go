@@ -101,6 +101,14 @@ func TestFailedMigrationKeepsTheOldDatabase(t *testing.T) {
 	requireMigration(t, disk, expected)
 }
 
+func TestLostDirectoryIsNotTakenForAnEmptyOne(t *testing.T) {
+	disk := vfs.NewMem()
+	requireMigration(t, disk, model{})
+	require.NoError(t, disk.RemoveAll("index"))
+	_, err := migrate(disk)
+	require.ErrorIs(t, err, appendfile.ErrCorrupt)
+}
+
 func TestMigrationReportsDamage(t *testing.T) {
 	// Each edit returns nil to remove the file.
 	for _, damage := range []struct {

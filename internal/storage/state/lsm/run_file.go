@@ -35,7 +35,8 @@ func (file *runFile) newRun(summary sortedrun.Summary, offset uint64) *storedRun
 // openRunFile gives the caller one reference.
 func (db *DB) openRunFile(file *runFile) (err error) {
 	path := db.getPath(formatRunFileName(file.number))
-	if file.File, err = db.options.FS.Open(path); errors.Is(err, fs.ErrNotExist) {
+	// The kernel would read ahead for lookups too. Merges do so themselves.
+	if file.File, err = db.options.FS.Open(path, vfs.RandomReadsOption); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: %s is missing", durable.ErrCorrupt, path)
 	} else if err != nil {
 		return err

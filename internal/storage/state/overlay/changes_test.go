@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -47,5 +48,48 @@ func TestLogHasTheContentOfATree(t *testing.T) {
 		require.Equal(t, round > 0, changes.HasTree())
 		requireRange(t, listed, model, nil, nil, false)
 		requireRange(t, changes.BuildTree(), model, nil, nil, false)
+	}
+}
+
+// BenchmarkChanges has 400,000 keys of 17 bytes, of which the first 4 are one of 10,000 values and the others ascend.
+func BenchmarkChanges(b *testing.B) {
+	const keyCount = 400_000
+	visitKeys := func(visit func(key []byte, entry Entry)) {
+		random, key := rand.New(rand.NewPCG(1, 2)), make([]byte, 17)
+		for version := range uint64(keyCount) {
+			binary.BigEndian.PutUint32(key, random.Uint32N(10_000))
+			binary.BigEndian.PutUint64(key[9:], version)
+			visit(key, Entry{Version: version})
+		}
+	}
+	fillLog := func() *Changes {
+		changes := new(Changes)
+		changes.BeginWrites()
+		defer changes.EndAppends()
+		visitKeys(func(key []byte, entry Entry) { changes.Append(key, entry) })
+		return changes
+	}
+	var sorter sortedrun.Sorter
+	for _, variant := range []struct {
+		name string
+		run  func()
+	}{
+		{"append", func() { fillLog() }},
+		{"append-and-sort", func() {
+			for range fillLog().ListItems(&sorter) {
+			}
+		}},
+		{"append-and-build-tree", func() { fillLog().BuildTree() }},
+		{"put", func() {
+			tree := new(Tree)
+			visitKeys(func(key []byte, entry Entry) { tree.Put(key, entry) })
+		}},
+	} {
+		b.Run(variant.name, func(b *testing.B) {
+			for b.Loop() {
+				variant.run()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*keyCount), "ns/key")
+		})
 	}
 }

@@ -15,7 +15,7 @@ import (
 // A run file has one run, a durable record with its summary, and the length of that record as one byte.
 const (
 	maxTrailerBytes = 256
-	fileBufferBytes = 64 << 10
+	fileBufferBytes = 32 << 10
 	// maxOpenRuns bounds the descriptors and buffers of one merge.
 	maxOpenRuns = 512
 )
@@ -82,7 +82,7 @@ func MergeFiles(fileSystem vfs.FS, paths []string, visit func(*Entry) error) err
 			return fmt.Errorf("read %s: %w", path, err)
 		}
 	}
-	merger := NewSequentialMerger(runs)
+	merger := NewSequentialMerger(runs, fileBufferBytes)
 	for entry := merger.Next(); entry != nil; entry = merger.Next() {
 		if err := visit(entry); err != nil {
 			return err

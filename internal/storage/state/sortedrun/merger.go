@@ -33,9 +33,8 @@ func NewMerger(runs []*Run, cache *Cache) Merger {
 	return merger
 }
 
-// NewSequentialMerger is NewMerger for one ascending pass. It reads ahead and uses no cache.
-func NewSequentialMerger(runs []*Run) Merger {
-	const windowBytes = 64 << 10
+// NewSequentialMerger is NewMerger for one ascending pass. It reads windowBytes at a time, and uses no cache.
+func NewSequentialMerger(runs []*Run, windowBytes uint64) Merger {
 	merger := NewMerger(runs, nil)
 	for index, run := range runs {
 		merger.cursors[index].window = make([]byte, 0, min(windowBytes, run.Length))

@@ -69,7 +69,7 @@ func TestMergerAgreesWithAMap(t *testing.T) {
 		}
 		merger, sorted := NewMerger(runs, NewCache(int64(random.IntN(200_000)))), sortEntries(newest)
 		if seed%5 == 0 {
-			merger = NewSequentialMerger(runs)
+			merger = NewSequentialMerger(runs, 10_000)
 		}
 		for range 40 {
 			key := drawKey()

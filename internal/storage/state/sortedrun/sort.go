@@ -110,8 +110,13 @@ func (sorter *Sorter) sortItems(items []sortItem, depth int) {
 }
 
 func (sorter *Sorter) reloadWords(items []sortItem, depth int) {
-	for index := range items {
-		items[index].word = loadWord(sorter.getKeySuffix(items[index], depth))
+	for group := range slices.Chunk(items, cpucache.GroupLength) {
+		for _, item := range group {
+			cpucache.PrefetchBytes(sorter.getRecord(item)[:recordHeaderBytes+depth+chunkPaddingBytes])
+		}
+		for index := range group {
+			group[index].word = loadWord(sorter.getKeySuffix(group[index], depth))
+		}
 	}
 }
 
