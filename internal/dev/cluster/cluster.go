@@ -146,7 +146,9 @@ func (c *Cluster) Start(ctx context.Context) error {
 	if err := c.WaitUntilReady(ctx, ListNames(c.Nodes)...); err != nil {
 		return err
 	}
-	c.startDips()
+	for party, link := range c.options.PartyLinks {
+		c.SetPartyLink(party, link) // Its dips start now.
+	}
 	manifest := c.Manifest
 	manifest.Nodes = slices.Clone(c.Nodes)
 	for index, member := range manifest.Nodes {

@@ -34,6 +34,8 @@ type Link struct {
 	// The link carries DipMbitPerSecond, which may be 0, for DipDuration. A dip starts after each DipInterval.
 	DipMbitPerSecond         float64
 	DipDuration, DipInterval time.Duration
+	// IsDown holds all bytes.
+	IsDown bool
 }
 
 // ParsePartyLink parses a value such as "party2,round-trip=200ms,mbit=20".
@@ -77,6 +79,8 @@ func (link Link) validate() error {
 func (link Link) getByteRate(elapsed time.Duration) float64 {
 	const bytesPerMbit = 1e6 / 8
 	switch {
+	case link.IsDown:
+		return 0
 	case link.DipDuration > 0 && elapsed >= link.DipInterval && elapsed%link.DipInterval < link.DipDuration:
 		return link.DipMbitPerSecond * bytesPerMbit
 	case link.MbitPerSecond == 0:

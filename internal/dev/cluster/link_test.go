@@ -13,7 +13,7 @@ func TestParsePartyLink(t *testing.T) {
 	party, actual, err := ParsePartyLink("party2,round-trip=200ms,mbit=20,loss-percent=1,dip=5s,dip-interval=30s,dip-mbit=0.8")
 	require.NoError(t, err)
 	require.Equal(t, "party2", party)
-	require.Equal(t, Link{200 * time.Millisecond, 20, 1, 0.8, 5 * time.Second, 30 * time.Second}, actual)
+	require.Equal(t, Link{200 * time.Millisecond, 20, 1, 0.8, 5 * time.Second, 30 * time.Second, false}, actual)
 	for text, expected := range map[string]string{
 		"party2,rate=1": `setting="rate"`, "party2,mbit": "invalid syntax", "party2,mbit=-1": "mbit=-1", "party2,mbit=NaN": "mbit=NaN",
 		"party2,round-trip=-1s": "round-trip=-1s", "party2,loss-percent=100": "loss-percent=100", "party2,dip=5s": "dip-interval=0s", "party2,dip-mbit=1": "dip=0s",

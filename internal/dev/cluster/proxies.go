@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -46,10 +47,11 @@ func (c *Cluster) startProxies(plans []nodePlan) (map[string]map[string]string, 
 				continue
 			case hasSourceLink:
 				proxied.source, listenAddress = nodesByParty[source.partyName][0], fmt.Sprint("127.0.0.1:", sparePort)
-				if addresses[proxied] == "" {
-					if sparePort++; sparePort > c.Topology.BasePort+PortRangeSize {
-						return nil, fmt.Errorf("%v with %d links needs over %d ports", c.Topology, len(c.options.PartyLinks), PortRangeSize)
-					}
+				if sparePort >= c.Topology.BasePort+PortRangeSize {
+					// Linux routes all of 127.0.0.0/8 to the loopback interface.
+					listenAddress = strings.Replace(target.proxyAddress, "127.0.0.1", fmt.Sprintf("127.1.%d.%d", source.Party/256, source.Party%256), 1)
+				} else if addresses[proxied] == "" {
+					sparePort++
 				}
 			}
 			if addresses[proxied] == "" {
@@ -70,9 +72,7 @@ func (c *Cluster) startProxies(plans []nodePlan) (map[string]map[string]string, 
 	return peerAddresses, nil
 }
 
-// startDips starts the schedule of each party's link.
-func (c *Cluster) startDips() {
-	for party, link := range c.options.PartyLinks {
-		c.proxies.SetLink(ListNames(c.ListPartyNodes(party)), link)
-	}
+// SetPartyLink changes the link of a party in Options.PartyLinks or, with Options.UseProxies, of any. Its dips count from now.
+func (c *Cluster) SetPartyLink(party string, link Link) {
+	c.proxies.SetLink(ListNames(c.ListPartyNodes(party)), link)
 }

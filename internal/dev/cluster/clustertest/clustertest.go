@@ -61,7 +61,9 @@ func Open(t testing.TB, options cluster.Options) *Cluster {
 	if isTemporary {
 		options.DataDirectory = t.TempDir()
 	}
-	if options.BasePort == 0 {
+	if options.BasePort == 0 && len(options.PartyLinks) > 0 {
+		options.BasePort = ReservePorts(t, cluster.PortRangeSize)
+	} else if options.BasePort == 0 {
 		options.BasePort = ReservePorts(t, options.WithDefaults(cluster.DefaultTopology).CountPorts())
 	}
 	options.CacheMiB = cmp.Or(options.CacheMiB, testCacheMiB)

@@ -1,0 +1,116 @@
+// Package links_test measures how a party's commits fare on a bad link, or beside a paused source.
+package links_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/prooftest"
+)
+
+var controlBinary = flag.String("binary", "", "executable of the previous release, which then runs all nodes at format version 3")
+
+const (
+	warmUpDuration = 5 * time.Second
+	commitTimeout  = 10 * time.Second
+)
+
+// network is a running network with the table notes.
+type network struct {
+	*clustertest.Cluster
+	b      *testing.B
+	lastID atomic.Int64
+}
+
+func startNetwork(b *testing.B, options cluster.Options) *network {
+	if options.Binary = *controlBinary; options.Binary != "" {
+		options.EditGenesis = func(genesis *proof.Genesis) { prooftest.SetFormatVersion(genesis, 3) }
+	}
+	started := &network{Cluster: clustertest.Start(b, options), b: b}
+	_, err := started.OpenDB("party1-replica1").Exec("CREATE TABLE notes (id BIGINT PRIMARY KEY, body VARBINARY(1000))")
+	require.NoError(b, err)
+	return started
+}
+
+// commit is one attempt. Its latency counts from its intended start.
+type commit struct {
+	start    time.Time
+	latency  time.Duration
+	isFailed bool
+}
+
+// load inserts rows at a fixed rate.
+type load struct {
+	stopSending context.CancelFunc
+	running     sync.WaitGroup
+	mutex       sync.Mutex
+	commits     []commit
+}
+
+func (network *network) startLoad(nodeName string, rate, rowBytes int) *load {
+	db, statement := network.OpenDB(nodeName), fmt.Sprintf("INSERT INTO notes VALUES (%%d, RANDOM_BYTES(%d))", rowBytes)
+	db.SetMaxOpenConns(max(20, rate/4))
+	db.SetMaxIdleConns(max(20, rate/4))
+	ctx, stop := context.WithCancel(network.b.Context())
+	started := &load{stopSending: stop}
+	network.b.Cleanup(started.running.Wait)
+	started.running.Go(func() {
+		for next := time.Now(); ctx.Err() == nil; next = next.Add(time.Second / time.Duration(rate)) {
+			time.Sleep(time.Until(next))
+			start := next
+			started.running.Go(func() {
+				commitContext, cancel := context.WithTimeout(network.b.Context(), commitTimeout)
+				defer cancel()
+				_, err := db.ExecContext(commitContext, fmt.Sprintf(statement, network.lastID.Add(1)))
+				started.mutex.Lock()
+				defer started.mutex.Unlock()
+				started.commits = append(started.commits, commit{start, time.Since(start), err != nil})
+			})
+		}
+	})
+	return started
+}
+
+// stop returns the attempts that were due from start on.
+func (load *load) stop(start time.Time) []commit {
+	load.stopSending()
+	load.running.Wait()
+	return slices.DeleteFunc(slices.Clone(load.commits), func(attempt commit) bool { return attempt.start.Before(start) })
+}
+
+// reportLatencies counts a failed attempt as commitTimeout.
+func reportLatencies(b *testing.B, prefix string, commits []commit) {
+	var latencies []time.Duration
+	for _, attempt := range commits {
+		if latencies = append(latencies, attempt.latency); attempt.isFailed {
+			latencies[len(latencies)-1] = commitTimeout
+		}
+	}
+	require.NotEmpty(b, latencies)
+	slices.Sort(latencies)
+	for name, index := range map[string]int{"p50": len(latencies) / 2, "p99": len(latencies) * 99 / 100, "max": len(latencies) - 1} {
+		b.ReportMetric(latencies[index].Seconds()*1000, prefix+name+"-ms")
+	}
+	b.ReportMetric(0, "ns/op")
+}
+
+// measureRecovery returns the time from faultEnd to the start of the last attempt that failed or exceeded maxLatency.
+func measureRecovery(commits []commit, faultEnd time.Time, maxLatency time.Duration) (duration time.Duration) {
+	for _, attempt := range commits {
+		if attempt.isFailed || attempt.latency > maxLatency {
+			duration = max(duration, attempt.start.Sub(faultEnd))
+		}
+	}
+	return duration
+}
