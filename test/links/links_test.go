@@ -69,8 +69,8 @@ func (network *network) findLogSource() (replicaName, logName string) {
 	return "", ""
 }
 
-// BenchmarkPause pauses party2's fetcher, and then its source, for 300 ms of each second. With nine parties, no release
-// streams from the leader.
+// BenchmarkPause pauses party2's fetcher, and then its source, for 300 ms of each second. With nine parties, the previous release
+// does not stream from the leader either.
 func BenchmarkPause(b *testing.B) {
 	network := startNetwork(b, cluster.Options{Topology: cluster.Topology{PartyCount: 9}, RoundTrip: roundTrip})
 	network.startLoad("party1-replica1", 200, 800)

@@ -23,11 +23,7 @@ func DiscardStreams(ctx context.Context, endpoint *transport.Endpoint, self, lea
 		return nil
 	}
 	logNodes := slices.DeleteFunc(listLogNodesByPreference(membership, self.Party), func(peer proof.Node) bool { return peer == leader })
-	if len(membership.Parties) <= maxLeaderPartyCount {
-		logNodes = slices.Insert(logNodes, 0, leader)
-	} else {
-		logNodes = append(logNodes, leader)
-	}
+	logNodes = append(logNodes, leader)
 	group, ctx := errgroup.WithContext(ctx)
 	discardFrames := func(peer proof.Node, isStatusConnection bool, firstKind byte, firstPayload []byte) {
 		group.Go(func() error {

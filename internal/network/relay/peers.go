@@ -7,10 +7,6 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// maxLeaderPartyCount is the largest network whose parties all stream from the log leader, which has each checkpoint first.
-// In a larger one, the streams would saturate the leader's link, which Raft shares.
-const maxLeaderPartyCount = 8
-
 // listPartyNodesByRank returns the replica nodes of party by ID, and then its verifiers.
 func listPartyNodesByRank(membership *proof.Membership, party proof.PartyID) []proof.Node {
 	member, _ := membership.FindParty(party)

@@ -25,7 +25,7 @@ func TestFollowersShareTheStreamsOfALargeNetwork(t *testing.T) {
 }
 
 func TestPartyMovesFromALaggingFollowerToAnotherFollower(t *testing.T) {
-	network := newTestNetworkWithGenesis(t, prooftest.NewGenesis(maxLeaderPartyCount+1, 1, 3))
+	network := newTestNetworkWithGenesis(t, prooftest.NewGenesis(1, 1, 3))
 	lagging, leader, current := network.startServer("log1"), network.startServer("log2"), network.startServer("log3")
 	commitBatch := func(followers ...*testNode) {
 		batch := ledgertest.CommitBatch(t, leader.store, nil)

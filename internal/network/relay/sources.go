@@ -140,7 +140,7 @@ func findLink(links []*link, id fetcher.SourceID) *link {
 func (sources *sourceSet) listPeers(membership *proof.Membership) {
 	self, previous := sources.subscriber.config.Self, sources.peers
 	sources.membership, sources.peers = membership, nil
-	event := fetcher.PeersChanged{PrefersLeader: len(membership.Parties) <= maxLeaderPartyCount}
+	var event fetcher.PeersChanged
 	addPeer := func(peer proof.Node, kind fetcher.PeerKind, rank int) {
 		index := slices.IndexFunc(previous, func(link *link) bool { return link.peer == peer && link.kind == kind })
 		if index >= 0 {

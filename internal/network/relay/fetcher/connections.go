@@ -27,7 +27,7 @@ func (m *Machine) updateConnections() {
 		m.setSubscribed(source, source == m.stream.source || source == m.stream.race.challenger ||
 			m.isFetching(source) && m.findOldestRequest(source) == nil)
 		// A source gets requests only for the batches that it has announced.
-		isPulled := m.state == Pulling && isLogNode(source) && (m.prefersLeader || source != leader)
+		isPulled := m.state == Pulling && isLogNode(source) && source != leader
 		isWatched := source == watched || isPulled && !m.hasPassed(m.pull.hold.endTime)
 		if m.setWatched(source, isWatched); isPulled && !isWatched && source.status.Height <= firstGap {
 			m.probeSource(source)

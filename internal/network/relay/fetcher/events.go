@@ -47,10 +47,8 @@ type Event interface{ apply(*Machine) }
 // PeersChanged replaces the possible sources.
 type PeersChanged struct {
 	Self Peer
-	// Peers has the log nodes in the party's order of preference.
+	// Peers has the log nodes in the party's order of preference. The machine ranks the leader last, because Raft needs its link.
 	Peers []Peer
-	// PrefersLeader makes the log leader the first choice instead of the last.
-	PrefersLeader bool
 }
 
 // Connected says that a source's data connection is open. Without IsCurrentRelease it serves only subscriptions.
@@ -153,7 +151,7 @@ type Action struct {
 
 func (event PeersChanged) apply(m *Machine) {
 	previous := m.sources
-	m.self, m.prefersLeader, m.sources = event.Self, event.PrefersLeader, nil
+	m.self, m.sources = event.Self, nil
 	for _, peer := range event.Peers {
 		next := &source{roundTrip: initialRoundTrip, windowBytes: initialWindowBytes}
 		if index := slices.IndexFunc(previous, func(known *source) bool { return known.ID == peer.ID }); index >= 0 {

@@ -60,7 +60,6 @@ type Machine struct {
 	state State
 	// self has only Rank and IsVerifier.
 	self          Peer
-	prefersLeader bool
 	sources       []*source
 	isOverloaded  bool
 	ledger        ledgerHeights

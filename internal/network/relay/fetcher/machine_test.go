@@ -40,17 +40,23 @@ func (s *simulation) pausePeriodically(paused *host) func() {
 }
 
 func TestPartyTakesOneCopyFromItsPreferredLogNode(t *testing.T) {
-	for prefersLeader, expectedIndex := range map[bool]int{false: 0, true: 4} {
-		t.Run(fmt.Sprint("prefersLeader=", prefersLeader), func(t *testing.T) {
-			s := startSimulation(t, func(s *simulation) { s.prefersLeader = prefersLeader })
-			actual := s.measure(s.nodes[2], 10*time.Second)
-			require.Less(t, actual.copies, 1.03)
-			require.LessOrEqual(t, actual.max, s.roundTrip/2+4*tick)
-			require.Equal(t, s.nodes[:1], s.listFetchers())
-			require.Same(t, s.logs[expectedIndex], s.findStreamSource())
-			require.Len(t, s.nodes[2].links, 3, "only the fetcher and the standby have links to the log")
-		})
-	}
+	s := startSimulation(t, nil)
+	actual := s.measure(s.nodes[2], 10*time.Second)
+	require.Less(t, actual.copies, 1.03)
+	require.LessOrEqual(t, actual.max, s.roundTrip/2+4*tick)
+	require.Equal(t, s.nodes[:1], s.listFetchers())
+	require.Same(t, s.logs[0], s.findStreamSource())
+	require.Len(t, s.nodes[2].links, 3, "only the fetcher and the standby have links to the log")
+}
+
+func TestStreamLeavesTheLeader(t *testing.T) {
+	s := startSimulation(t, func(s *simulation) {
+		s.logs[0].isDown, s.logs[1].isDown, s.logs[2].isDown, s.logs[3].isDown = true, true, true, true
+	})
+	require.Same(t, s.logs[4], s.findStreamSource())
+	s.logs[3].isDown = false
+	require.LessOrEqual(t, s.measure(s.nodes[2], 2*time.Second).max, s.roundTrip/2+4*tick, "the move delays no batch")
+	require.Same(t, s.logs[3], s.findStreamSource())
 }
 
 func TestPartyCatchesUpAtTheRateOfItsLink(t *testing.T) {
@@ -271,7 +277,7 @@ func TestPartyRecoversFromRandomFaults(t *testing.T) {
 			s := newSimulation(t, seed, []int{1, 3, 5}[seed%3])
 			random, hosts := s.random, slices.Concat(s.nodes, s.logs)
 			linkRate := streamBytesPerSecond * (3 + random.IntN(10)) / 2
-			s.prefersLeader, s.queueLimit, s.roundTrip = random.IntN(2) == 0, random.IntN(2)*random.IntN(1<<20), time.Duration(2+random.IntN(100))*tick
+			s.queueLimit, s.roundTrip = random.IntN(2)*random.IntN(1<<20), time.Duration(2+random.IntN(100))*tick
 			for _, log := range s.logs {
 				log.isPreviousRelease = random.IntN(8) == 0
 			}

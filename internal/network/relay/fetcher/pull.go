@@ -199,7 +199,7 @@ func (m *Machine) findRangeSource(afterHeight proof.Height) (best *source) {
 		if best == nil || cmp.Or(
 			cmp.Compare(max(m.now, best.suspicion.endTime), max(m.now, next.suspicion.endTime)),
 			compareBools(next.Kind == Sibling, best.Kind == Sibling),
-			compareBools(m.prefersLeader || next != leader, m.prefersLeader || best != leader),
+			compareBools(next != leader, best != leader),
 			cmp.Compare(m.countBytesInFlight(best)*next.windowBytes, m.countBytesInFlight(next)*best.windowBytes)) > 0 {
 			best = next
 		}

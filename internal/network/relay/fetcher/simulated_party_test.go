@@ -78,10 +78,9 @@ type simulatedLink struct {
 // simulation runs the machines of one party against simulated log nodes.
 type simulation struct {
 	network
-	t             *testing.T
-	logs, nodes   []*host
-	prefersLeader bool
-	isIdle        bool
+	t           *testing.T
+	logs, nodes []*host
+	isIdle      bool
 	// totalBytes and commitTimes are indexed by height.
 	totalBytes  []int
 	commitTimes []time.Duration
@@ -143,7 +142,7 @@ func (s *simulation) runNode(node *host) {
 	case node.isPaused:
 	case node.machine == nil:
 		node.machine = New(s.getTime(), node.height)
-		peers := PeersChanged{Self: node.Peer, PrefersLeader: s.prefersLeader}
+		peers := PeersChanged{Self: node.Peer}
 		for _, peer := range slices.Concat(s.nodes, s.logs) {
 			if peer != node {
 				peers.Peers = append(peers.Peers, peer.Peer)

@@ -145,7 +145,7 @@ func (m *Machine) findBestSource(matches func(*source) bool) (best *source) {
 			compareBools(next.Kind == LogNode, best.Kind == LogNode),
 			compareBools(m.isResponsive(next), m.isResponsive(best)),
 			cmp.Compare(getPenaltyEnd(best), getPenaltyEnd(next)),
-			compareBools((next == leader) == m.prefersLeader, (best == leader) == m.prefersLeader)) > 0) {
+			compareBools(next != leader, best != leader)) > 0) {
 			best = next
 		}
 	}
