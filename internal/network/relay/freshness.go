@@ -26,9 +26,8 @@ type Confirmation struct {
 	ConfirmedAt time.Time
 
 	// A signed heartbeat has its round at the leader, and its attestation at a party node.
-	round       *signingRound
-	attestation *attestation
-	// isFromSibling is set if a sibling has delivered it in time.
+	round         *signingRound
+	attestation   *attestation
 	isFromSibling bool
 }
 
@@ -111,8 +110,12 @@ func (subscriber *Subscriber) handleMatch(confirmation Confirmation) {
 	if server == nil || isOverloaded != nil && isOverloaded() {
 		return
 	}
-	// Each sibling delivers the same heartbeat with a slightly different time; forward it once.
-	if previous := server.heartbeat.Load(); previous == nil || confirmation.ConfirmedAt.Sub(previous.ConfirmedAt) > 20*time.Millisecond {
+	// Each source delivers the same heartbeat with a slightly different time; forward it once.
+	previous := server.directHeartbeat.Load()
+	if confirmation.isFromSibling {
+		previous = server.heartbeat.Load()
+	}
+	if previous == nil || confirmation.ConfirmedAt.Sub(previous.ConfirmedAt) > 20*time.Millisecond {
 		server.publishConfirmation(confirmation)
 	}
 }

@@ -300,5 +300,8 @@ func (server *Server) GetHeartbeat() *Confirmation { return server.heartbeat.Loa
 
 func (server *Server) publishConfirmation(confirmation Confirmation) {
 	server.heartbeat.Store(&confirmation)
+	if !confirmation.isFromSibling {
+		server.directHeartbeat.Store(&confirmation)
+	}
 	server.heartbeatChanges.Broadcast()
 }

@@ -43,7 +43,7 @@ func (node *testNode) repeatHeartbeats(modify func(Confirmation) Confirmation) {
 	last := modify(*node.server.GetHeartbeat())
 	node.running.Go(func() {
 		for notify.Sleep(node.ctx, 50*time.Millisecond) == nil {
-			last.ConfirmedAt = time.Now()
+			last.ConfirmedAt, last.isFromSibling = time.Now(), false
 			node.server.publishConfirmation(last)
 		}
 	})

@@ -136,7 +136,7 @@ func (receiver *statusReceiver) handleHeartbeat(ctx context.Context, reply statu
 		confirmation.attestation = reply.details.attestation
 	}
 	isTimely := now.Sub(confirmation.ConfirmedAt) <= maxHeartbeatAge
-	confirmation.isFromSibling = isTimely && receiver.kind == fetcher.Sibling
+	confirmation.isFromSibling = receiver.kind == fetcher.Sibling
 	receiver.sources.runBlocking(func() fetcher.Event {
 		// The ledger is behind a successor's checkpoint, whatever a log with the earlier keys claims.
 		if err = subscriber.recordContact(ctx); err != nil || subscriber.getSuccessor() == nil && !subscriber.freshness.addConfirmation(confirmation) || !isTimely {

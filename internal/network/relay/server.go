@@ -36,10 +36,12 @@ type ServerConfig struct {
 // Server streams a ledger. Each subscriber reads from the store at its own
 // rate, so a slow one delays nobody and no queue grows for it.
 type Server struct {
-	config           ServerConfig
-	store            *ledger.Store
-	logger           *slog.Logger
-	heartbeat        atomic.Pointer[Confirmation]
+	config    ServerConfig
+	store     *ledger.Store
+	logger    *slog.Logger
+	heartbeat atomic.Pointer[Confirmation]
+	// directHeartbeat is the newest one that has not come through a sibling. Only that can have the other siblings' nonces.
+	directHeartbeat  atomic.Pointer[Confirmation]
 	heartbeatChanges notify.Signal
 	challenges       challengeTable
 	signing          heartbeatSigning

@@ -229,6 +229,11 @@ func (sources *sourceSet) getProgress() fetcher.Progress {
 	return sources.machine.GetProgress()
 }
 
+// CountFetchedBytes returns what the node's data connections have received from outside its party.
+func (subscriber *Subscriber) CountFetchedBytes() uint64 {
+	return subscriber.sources.getProgress().ReceivedBytes
+}
+
 // GetSource returns what the node does to get batches, and the name of its main source or "".
 func (subscriber *Subscriber) GetSource() (fetcher.State, string) {
 	subscriber.sources.mutex.Lock()

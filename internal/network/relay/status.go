@@ -85,12 +85,12 @@ func (sender *statusSender) acceptPoll(next poll) error {
 		return err
 	}
 	// The subscriber chooses no source before it has heard from it.
-	sender.takesProgress = true
+	sender.takesProgress, sender.sentHeartbeat = true, nil
 	return sender.sendStatus()
 }
 
 func (sender *statusSender) sendDueFrames() error {
-	if sender.pending != nil && (sender.heartbeat.Load() != sender.sentHeartbeat || time.Since(sender.pollTime) >= maxPollDuration) {
+	if sender.pending != nil && (sender.selectHeartbeat() != sender.sentHeartbeat || time.Since(sender.pollTime) >= maxPollDuration) {
 		return sender.sendStatus()
 	} else if !sender.takesProgress {
 		return nil
@@ -104,6 +104,14 @@ func (sender *statusSender) sendDueFrames() error {
 	return sender.conn.Send(frameProgress, appendProgress(nil, progress))
 }
 
+// selectHeartbeat gives a subscriber of the previous release all heartbeats, because it follows only a sibling that has them.
+func (sender *statusSender) selectHeartbeat() *Confirmation {
+	if sender.takesProgress {
+		return sender.directHeartbeat.Load()
+	}
+	return sender.heartbeat.Load()
+}
+
 // sendStatus answers the pending poll.
 func (sender *statusSender) sendStatus() error {
 	reply := status{checkpoint: sender.store.Checkpoint()}
@@ -111,7 +119,7 @@ func (sender *statusSender) sendStatus() error {
 		sender.sentProgress = sender.getProgress()
 		reply.details = &statusDetails{progress: sender.sentProgress, holdDuration: time.Since(sender.pollTime)}
 	}
-	if heartbeat := sender.heartbeat.Load(); heartbeat != sender.sentHeartbeat {
+	if heartbeat := sender.selectHeartbeat(); heartbeat != nil && heartbeat != sender.sentHeartbeat {
 		reply.heartbeat, reply.confirmationDelay = &heartbeat.LogHead, heartbeat.ConfirmedAt.Sub(sender.pollTime)
 		if sender.sentHeartbeat = heartbeat; reply.details != nil {
 			if reply.details.attestation = heartbeat.attestation; heartbeat.round != nil {

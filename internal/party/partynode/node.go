@@ -119,6 +119,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	runtime.RegisterCounter("disk_stalled_batches_total", "Replayed batches whose execution waited for a read from the disk.", partyNode.stalledBatchCount.Load)
 	runtime.RegisterCounter("pruning_passes_total", "Attempts to delete or seal expired history.", partyNode.pruningPassCount.Load)
 	runtime.RegisterGauge("pruned_height", "Height below which this node may read history from its verifier.", func() float64 { return float64(partyNode.GetStatus().PrunedHeight) })
+	runtime.RegisterCounter("ledger_fetched_bytes_total", "Bytes of batches and checkpoints that this node has received from outside its party.", partyNode.Subscriber.CountFetchedBytes)
 	runtime.RegisterGauge("ledger_fetch_state", "How this node gets batches: 0 from a sibling, 1 as a stream, 2 as ranges because its party lags.", func() float64 {
 		state, _ := partyNode.Subscriber.GetSource()
 		return float64(state)

@@ -240,7 +240,7 @@ func (s *simulation) serveStatus(link *simulatedLink) {
 			const maxPendingCount = 10 // The batches of a current node follow within milliseconds.
 			if height > client.height+maxPendingCount {
 				return
-			} else if heartbeatTime > client.heartbeatTime && !client.isOverloaded {
+			} else if server.Kind == LogNode && !client.isOverloaded {
 				client.heartbeatHeight, client.heartbeatTime = height, heartbeatTime
 			}
 			if server.Kind == Sibling {
