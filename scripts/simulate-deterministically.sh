@@ -2,7 +2,7 @@
 # Runs `go test ./test/simulation ARGUMENTS` so that a seed repeats exactly.
 #
 # The Go runtime draws the order of select cases, map iteration and simultaneous timers from a source that no program
-# can seed, and preempts goroutines by real time. This script builds the test with edited copies of four runtime files.
+# can seed, and preempts goroutines by real time. This script builds the test with edited copies of a few runtime files.
 # It changes no file of the toolchain, which must be outside the module cache.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -43,6 +43,50 @@ func drawFromCounter() uint64 {
 EOF
 edit_runtime_file select.go 'cheaprandn(' 'randn('
 edit_runtime_file time.go 'cheaprand()' 'rand32()'
+
+# Addresses differ between runs, so a pointer is hashed as the number of pointers that were hashed before it.
+edit_runtime_file alg.go '^func alginit() {' '& for i := range hashkey { hashkey[i] = uintptr(bootstrapRand()) }; if true { return }'
+edit_runtime_file hash64.go '^func memhash64Fallback(p unsafe.Pointer, seed uintptr) uintptr {' '& p = findPointerNumber(p)'
+edit_runtime_file mgc.go '^func GC() {' '& defer forgetFreedPointers()'
+cat >>"$overlay_directory/hash64.go" <<'EOF'
+
+type numberedPointer struct{ address, number uintptr }
+
+var (
+	numberedPointers, oldNumberedPointers [1 << 18]numberedPointer
+	lastPointerNumber                     uintptr
+)
+
+func findPointerSlot(address uintptr) *numberedPointer {
+	for index := address * 0x9e3779b97f4a7c15 >> 46; ; index = (index + 1) % uintptr(len(numberedPointers)) {
+		if slot := &numberedPointers[index]; slot.address == address || slot.address == 0 {
+			return slot
+		}
+	}
+}
+
+func findPointerNumber(key unsafe.Pointer) unsafe.Pointer {
+	if spanOfHeap(r8(key)) == nil {
+		return key
+	}
+	slot := findPointerSlot(r8(key))
+	if slot.address == 0 {
+		lastPointerNumber++
+		*slot = numberedPointer{r8(key), lastPointerNumber}
+	}
+	return unsafe.Pointer(&slot.number)
+}
+
+func forgetFreedPointers() {
+	oldNumberedPointers = numberedPointers
+	clear(numberedPointers[:])
+	for _, old := range oldNumberedPointers[:] {
+		if span := spanOfHeap(old.address); span != nil && !span.isFree(span.objIndex(old.address)) {
+			*findPointerSlot(old.address) = old
+		}
+	}
+}
+EOF
 
 # Nothing preempts a goroutine, and the goroutines outside the simulation do not change the order of those inside.
 edit_runtime_file proc.go '^func retake(now int64) uint32 {' '& if true { return 0 }'

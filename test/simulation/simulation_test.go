@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/cryptotest"
 	"testing/synctest"
@@ -80,8 +82,15 @@ func runSeedProcess(t *testing.T, testName string, seed uint64, totals *fault.St
 			arguments = append(arguments, fmt.Sprintf("-%s=%s", set.Name, set.Value))
 		}
 	})
-	command := exec.Command(os.Args[0], append(arguments, "-test.v", "-test.run=^"+testName+"$", "-seed-directory="+directory)...)
+	// In a deterministic run, a goroutine that spins also stops the watchdog.
+	ctx, cancel := context.WithTimeout(t.Context(), maxTickDuration*time.Duration(1+*faultCount))
+	defer cancel()
+	command := exec.CommandContext(ctx, os.Args[0], append(arguments, "-test.v", "-test.run=^"+testName+"$", "-seed-directory="+directory)...)
 	command.Env, command.SysProcAttr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *threadCount), "TMPDIR="+directory), cluster.NewChildAttributes()
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) } // It prints all goroutines.
+	if isDeterministic {
+		command.Env = append(command.Env, "GOGC=off") // See collectGarbageWhileIdle.
+	}
 	output, err := command.CombinedOutput()
 	totals.AddCount("seeds", 1)
 	if err != nil {

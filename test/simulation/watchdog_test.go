@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -50,7 +49,6 @@ func (w *watchdog) countTicks(ctx context.Context) {
 
 // collectGarbageWhileIdle replaces the concurrent collector, whose timing would reorder goroutines. It runs on the virtual clock.
 func collectGarbageWhileIdle(ctx context.Context) {
-	debug.SetGCPercent(-1)
 	for notify.Sleep(ctx, time.Second) == nil {
 		synctest.Wait()
 		runtime.GC()
