@@ -8,4 +8,6 @@
 //
 // The seed fixes the kinds, targets and durations of the faults, but not the processes' interleaving.
 // A failed network keeps its directory, with the node logs and history.json.
+//
+// The clients, the common faults and the checks reach the nodes through a Backend, so package simulation shares them.
 package fault

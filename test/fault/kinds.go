@@ -33,8 +33,8 @@ var CommonKinds = []Kind{
 	}},
 	{"planned restart", 0, func(r *Round) any { return r.TerminateNodes(syscall.SIGTERM, r.DrawTargets()) }},
 	{"pause", 0.3, func(r *Round) any { return r.pauseNodes(r.DrawTargets()) }},
-	{"old disk", 0, func(r *Round) any { return r.replaceDisks(true) }},
-	{"empty disk", 0, func(r *Round) any { return r.replaceDisks(false) }},
+	{"old disk", 0, func(r *Round) any { return r.ReplaceDisks(r.DrawTargets(), true) }},
+	{"empty disk", 0, func(r *Round) any { return r.ReplaceDisks(r.DrawTargets(), false) }},
 	{"damaged file", 0, (*Round).damageFile},
 	{"partition", 0.3, func(r *Round) any { return r.partitionNodes(r.DrawTargets(), true, true) }},
 	{"one-way partition, inbound", 0.3, func(r *Round) any { return r.partitionNodes(r.DrawTargets(), true, false) }},
@@ -134,10 +134,11 @@ func describeTargets(names []string) any {
 	return names
 }
 
-// replaceDisks spares a majority of the log nodes, without which no guarantee is given.
-func (r *Round) replaceDisks(restoresBackup bool) any {
+// ReplaceDisks stops targets until the round ends, and gives them old or empty disks. It spares a
+// majority of the log nodes, without which no guarantee is given.
+func (r *Round) ReplaceDisks(targets []string, restoresBackup bool) any {
 	var names []string
-	for _, name := range r.DrawTargets() {
+	for _, name := range targets {
 		if !r.hasLogMajority(func(other string) bool { return other == name || r.hasLostDisk[other] }) {
 			r.hasLostDisk[name], names = true, append(names, name)
 		}

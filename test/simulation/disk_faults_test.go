@@ -170,12 +170,7 @@ func (s *simulation) failDisk(r *fault.Round) any {
 	}
 	p, selected, failure := m.getProcess(), drawTrigger(r), fault.DrawElement(r.Random, []error{syscall.EIO, syscall.ENOSPC})
 	p.isExitExpected.Store(true)
-	m.armTrigger(selected, func(operation memdisk.Operation) error {
-		if strings.Contains(operation.Path, "/state/index") { // After a failed write, Pebble holds a mutex forever, which stops the clock.
-			return nil
-		}
-		return failure
-	})
+	m.armTrigger(selected, func(memdisk.Operation) error { return failure })
 	select {
 	case <-p.exited:
 		s.Statistics.AddCount("nodes that stopped on a failed disk", 1)

@@ -17,7 +17,7 @@ import (
 
 const maxPartyCount = 4
 
-// listMembershipFaults returns faults that begin and end with a healthy network. The clients run throughout.
+// listMembershipFaults returns faults that begin with a healthy network. The clients run throughout.
 func (s *simulation) listMembershipFaults() []fault.Kind {
 	return []fault.Kind{
 		{Name: "key rotation", Inject: s.newChangeSeries(s.rotateKeys)},
@@ -27,12 +27,13 @@ func (s *simulation) listMembershipFaults() []fault.Kind {
 	}
 }
 
-// newChangeSeries returns a fault that makes firstChange and up to two random changes, all of which some nodes miss.
+// newChangeSeries returns a fault that makes firstChange and up to three random changes, all of which some nodes miss.
+// Afterwards some nodes get disks from before the changes.
 func (s *simulation) newChangeSeries(firstChange func(*fault.Round)) func(*fault.Round) any {
 	return func(r *fault.Round) any {
 		r.RecoverNow()
 		lateNames := s.stopLateNodes(r)
-		for index := range fault.DrawElement(r.Random, []int{1, 1, 2, 3}) {
+		for index := range fault.DrawElement(r.Random, []int{1, 2, 3, 4}) {
 			s.synchronizeNodes(s.listRunningPartyNodes())
 			if change := fault.DrawElement(r.Random, []func(*fault.Round){s.rotateKeys, s.replaceRandomLogNode, s.replaceRandomLogNode}); index == 0 {
 				firstChange(r)
@@ -41,7 +42,9 @@ func (s *simulation) newChangeSeries(firstChange func(*fault.Round)) func(*fault
 			}
 		}
 		r.RecoverNow()
-		return fmt.Sprint("missed by ", lateNames)
+		role, restoresBackup := fault.DrawElement(r.Random, []proof.Role{proof.RoleLog, proof.RoleVerifier, proof.RoleReplica}), r.Random.IntN(2) == 0
+		replaced := r.ReplaceDisks(r.DrawNodes(r.Network.ListNodes(role), 2), restoresBackup)
+		return fmt.Sprintf("missed by %v; then %v get disks with old=%t", lateNames, replaced, restoresBackup)
 	}
 }
 
@@ -74,10 +77,10 @@ func (s *simulation) restartDuring(r *fault.Round, candidates []cluster.Node, co
 	command()
 }
 
-// rotateKeys rotates the keys of one party node or of all.
+// rotateKeys rotates the keys of one party node, of the verifiers or of all party nodes.
 func (s *simulation) rotateKeys(r *fault.Round) {
 	running := s.listRunningPartyNodes()
-	for _, name := range r.DrawNodes(running, fault.DrawElement(r.Random, []int{1, 1, len(running)})) {
+	for _, name := range fault.DrawElement(r.Random, [][]string{r.DrawNodes(running, 1), cluster.ListNames(s.listRunning(proof.RoleVerifier)), cluster.ListNames(running)}) {
 		s.restartDuring(r, append(s.listRunning(proof.RoleLog), r.Network.GetNode(name)), func() { s.rotateKey(name) })
 		s.synchronizeNodes(running)
 	}

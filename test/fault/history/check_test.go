@@ -69,6 +69,13 @@ func addDamageWithAlarm(history *History) *Alarm {
 	return &history.Alarms[0]
 }
 
+// addMisbehaviorWithAlarm returns a justified alarm.
+func addMisbehaviorWithAlarm(history *History) *Alarm {
+	history.Misbehaviors = []Misbehavior{{AlarmKind: "wrong_state", SubjectPrefix: "a-verifier", Start: 10 * time.Second, End: 20 * time.Second}}
+	history.Alarms = []Alarm{{Node: "b1", Kind: "wrong_state", Subject: "a-verifier, reported by b-verifier", SeenAt: 19 * time.Second}}
+	return &history.Alarms[0]
+}
+
 // addSkewWithAlarm returns a replica node's copy of a justified alarm.
 func addSkewWithAlarm(history *History) *Alarm {
 	history.VerifierCount = 3
@@ -90,6 +97,7 @@ func TestValidHistoriesPass(t *testing.T) {
 		"unchanged":                     func(*History) {},
 		"unknown but applied":           func(h *History) { h.Transactions[0].Outcome, h.Transactions[0].Receipt = Unknown, nil },
 		"alarm for real skew":           func(h *History) { addSkewWithAlarm(h) },
+		"alarm for a real misbehavior":  func(h *History) { addMisbehaviorWithAlarm(h) },
 		"alarm for real damage":         func(h *History) { addDamageWithAlarm(h) },
 		"relayed alarm without a table": func(h *History) { addDamageWithAlarm(h).Subject = "a-verifier, reported by a-verifier" },
 		"read before a look-up": func(h *History) {
@@ -163,20 +171,24 @@ func TestInjectedViolationsAreFound(t *testing.T) {
 		"old read elsewhere": {BoundedStaleness, "height=3", func(h *History) {
 			h.Transactions[3].Party, h.Transactions[3].Operations[0].Height = "b", 3
 		}},
-		"unlabeled while cut off":    {CutOffIsStale, "stale label", func(h *History) { h.CutOffs = []CutOff{{"a1", 25 * time.Second, 35 * time.Second}} }},
-		"commit while cut off":       {CutOffIsStale, "got a receipt", func(h *History) { h.CutOffs = []CutOff{{"a1", 15 * time.Second, 25 * time.Second}} }},
-		"fork alarm":                 {NoFalseAlarm, "fork", func(h *History) { addSkewWithAlarm(h).Kind = "fork" }},
-		"alarm before the skew":      {NoFalseAlarm, "clock_skew", func(h *History) { addSkewWithAlarm(h).ClockReading -= 6 * time.Second }},
-		"alarm after the skew":       {NoFalseAlarm, "clock_skew", func(h *History) { addSkewWithAlarm(h).ClockReading += 7 * time.Second }},
-		"alarm with a right clock":   {NoFalseAlarm, "clock_skew", func(h *History) { addSkewWithAlarm(h).Subject = "log, reported by c-verifier" }},
-		"skew of a minority":         {NoFalseAlarm, "clock_skew", func(h *History) { addSkewWithAlarm(h); h.VerifierCount = 4 }},
-		"skews that disagree":        {NoFalseAlarm, "clock_skew", func(h *History) { addSkewWithAlarm(h); h.ClockSkews[1].Offset = time.Hour }},
-		"alarm without skew":         {NoFalseAlarm, "clock_skew", func(h *History) { h.Alarms = []Alarm{{Kind: "clock_skew"}} }},
-		"alarm about an intact node": {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).Subject = "a1" }},
-		"alarm at another party":     {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).Node = "b1" }},
-		"alarm before the damage":    {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).SeenAt = time.Second }},
-		"alarm after the repair":     {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).SeenAt = time.Minute }},
-		"contradicted signature":     {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).Subject = "countersignatures of a-verifier" }},
+		"unlabeled while cut off":      {CutOffIsStale, "stale label", func(h *History) { h.CutOffs = []CutOff{{"a1", 25 * time.Second, 35 * time.Second}} }},
+		"commit while cut off":         {CutOffIsStale, "got a receipt", func(h *History) { h.CutOffs = []CutOff{{"a1", 15 * time.Second, 25 * time.Second}} }},
+		"fork alarm":                   {NoFalseAlarm, "fork", func(h *History) { addSkewWithAlarm(h).Kind = "fork" }},
+		"alarm after a misbehavior":    {NoFalseAlarm, "wrong_state", func(h *History) { addMisbehaviorWithAlarm(h).SeenAt += 2 * time.Second }},
+		"alarm about an honest node":   {NoFalseAlarm, "wrong_state", func(h *History) { addMisbehaviorWithAlarm(h).Subject = "b-verifier" }},
+		"alarm of another misbehavior": {NoFalseAlarm, "fork", func(h *History) { addMisbehaviorWithAlarm(h).Kind = "fork" }},
+		"signature before admission":   {NeverSkipped, "from height=2", func(h *History) { h.AdmissionHeights = map[string]uint64{h.Replicas[0].Party: 1} }},
+		"alarm before the skew":        {NoFalseAlarm, "clock_skew", func(h *History) { addSkewWithAlarm(h).ClockReading -= 6 * time.Second }},
+		"alarm after the skew":         {NoFalseAlarm, "clock_skew", func(h *History) { addSkewWithAlarm(h).ClockReading += 7 * time.Second }},
+		"alarm with a right clock":     {NoFalseAlarm, "clock_skew", func(h *History) { addSkewWithAlarm(h).Subject = "log, reported by c-verifier" }},
+		"skew of a minority":           {NoFalseAlarm, "clock_skew", func(h *History) { addSkewWithAlarm(h); h.VerifierCount = 4 }},
+		"skews that disagree":          {NoFalseAlarm, "clock_skew", func(h *History) { addSkewWithAlarm(h); h.ClockSkews[1].Offset = time.Hour }},
+		"alarm without skew":           {NoFalseAlarm, "clock_skew", func(h *History) { h.Alarms = []Alarm{{Kind: "clock_skew"}} }},
+		"alarm about an intact node":   {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).Subject = "a1" }},
+		"alarm at another party":       {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).Node = "b1" }},
+		"alarm before the damage":      {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).SeenAt = time.Second }},
+		"alarm after the repair":       {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).SeenAt = time.Minute }},
+		"contradicted signature":       {NoFalseAlarm, "corrupt_state", func(h *History) { addDamageWithAlarm(h).Subject = "countersignatures of a-verifier" }},
 		"reservation without a receipt": {Saved, "no receipt", func(h *History) {
 			h.Transactions = append(h.Transactions, &Transaction{Outcome: Committed, ChangesReservation: true})
 		}},
