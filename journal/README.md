@@ -19,6 +19,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [full-size-runs](full-size-runs.md) | Where the time goes on 166 machines |
 | | [operations](operations.md) | Keys, secrets and systemd units that survive a restore |
 | | [fault-suite](fault-suite.md) | Checking the guarantees from the clients' side |
+| | [network-simulation](network-simulation.md) | All roles on a virtual clock, exact repetition, and the reverted fixes that it finds |
 | | [load-generator](load-generator.md) | The benchmark's own CPU cost, and checks in bounded memory |
 | Ordering | [ordering-raft-log](ordering-raft-log.md) | The ledger as the Raft log, and elections |
 | | [ordering-batching](ordering-batching.md) | When the leader closes a batch |

@@ -135,6 +135,9 @@ func (client *Client) acceptSummary(verifier proof.Node, payload []byte) error {
 			client.config.Runtime.Logger.Error("store an alarm", "error", err)
 		}
 	}
+	if summary.Statement != nil {
+		client.acceptPrunedStatement(summary.Statement)
+	}
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	client.heights = summary.CountersignedHeights
@@ -149,6 +152,22 @@ func (client *Client) acceptSummary(verifier proof.Node, payload []byte) error {
 	return nil
 }
 
+// acceptPrunedStatement verifies a statement whose log root only the verifier can supply, so that no commit waits for that.
+func (client *Client) acceptPrunedStatement(statement *proof.QuorumStatement) {
+	if statement.LastHeight >= client.config.Ledger.PrunedHeight() || !isNewer(statement, client.GetQuorumStatement()) || verifyStatement(client.config.Ledger, statement) != nil {
+		return
+	}
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if isNewer(statement, client.statement) {
+		client.statement = statement
+	}
+}
+
+func isNewer(statement, current *proof.QuorumStatement) bool {
+	return current == nil || statement.LastHeight > current.LastHeight
+}
+
 // GetCountersignedHeight returns the newest height that party is known to have countersigned, or 0.
 func (client *Client) GetCountersignedHeight(party proof.PartyID) proof.Height {
 	client.mutex.Lock()
@@ -158,7 +177,7 @@ func (client *Client) GetCountersignedHeight(party proof.PartyID) proof.Height {
 
 // GetQuorumStatement returns the newest verified quorum statement about this node's ledger, or nil.
 // Replay may not have reached it yet. Signatures are verified here, once, so a node that needs no
-// statement pays nothing for them.
+// statement pays nothing for them. It never waits for the verifier.
 func (client *Client) GetQuorumStatement() *proof.QuorumStatement {
 	store := client.config.Ledger
 	client.mutex.Lock()
@@ -167,7 +186,7 @@ func (client *Client) GetQuorumStatement() *proof.QuorumStatement {
 		if statement.LastHeight > store.Height() {
 			continue
 		}
-		if (client.statement == nil || statement.LastHeight > client.statement.LastHeight) && verifyStatement(store, statement) == nil {
+		if isNewer(statement, client.statement) && statement.LastHeight >= store.PrunedHeight() && verifyStatement(store, statement) == nil {
 			client.statement = statement
 		}
 		client.unchecked = client.unchecked[index+1:]
