@@ -18,9 +18,13 @@ type task struct {
 	// index is that of the write or the row.
 	index int
 	// allowance is the work that the task may use at no cost to its party's budget.
-	allowance uint64
-	isClaimed bool
+	allowance  uint64
+	isClaimed  bool
+	claimCount uint8
 }
+
+// maxClaimCount allows one run of a task for each pass of the executor over a transaction.
+const maxClaimCount = 3
 
 // taskList has the tasks of a batch's transactions or of its job step, in the order of their execution.
 type taskList struct {
@@ -49,7 +53,7 @@ func listWriteTasks(prepared *Prepared) *taskList {
 			allowance := computeAllowance(len(submission.Transactions[j].Body)) / uint64(max(1, writeCount))
 			for k := range body.Tables {
 				for index := range body.Tables[k].Writes {
-					list.tasks = append(list.tasks, task{&submission.party, &body.Tables[k], body.SnapshotHeight, index, allowance, false})
+					list.tasks = append(list.tasks, task{party: &submission.party, access: &body.Tables[k], snapshotHeight: body.SnapshotHeight, index: index, allowance: allowance})
 				}
 			}
 		}
@@ -71,7 +75,7 @@ func (list *taskList) moveExecutor(index int) {
 	index = min(index, len(list.tasks))
 	if index+minSpeculationLead < list.executorIndex {
 		for repeated := index; repeated < list.executorIndex; repeated++ {
-			list.tasks[repeated].isClaimed = false
+			list.tasks[repeated].isClaimed = list.tasks[repeated].claimCount == maxClaimCount
 		}
 		list.nextIndex = 0
 	}
@@ -82,7 +86,7 @@ func (list *taskList) moveExecutor(index int) {
 func (list *taskList) claimTask(lead int, isNeeded func(*task) bool) *task {
 	for list.nextIndex = max(list.nextIndex, list.executorIndex); list.nextIndex < min(len(list.tasks), list.executorIndex+lead); list.nextIndex++ {
 		if candidate := &list.tasks[list.nextIndex]; !candidate.isClaimed && isNeeded(candidate) {
-			candidate.isClaimed = true
+			candidate.isClaimed, candidate.claimCount = true, candidate.claimCount+1
 			return candidate
 		}
 	}

@@ -16,6 +16,8 @@ const (
 	maxColdLookaheadLength = 128
 	// minStallCount is the number of rows for which a scan waits before it reads others in advance.
 	minStallCount = 2
+	// maxScanReads bounds the additional threads that all scans together block.
+	maxScanReads = 256
 )
 
 // lookahead reads a scan's index entries in groups and prefetches their versions, so that the CPU cache misses
@@ -118,7 +120,17 @@ func (iterator *Iterator) preloadEntries(items []overlay.Item) {
 		}
 	}
 	target := iterator.reader.table
-	_ = runTasks(len(scattered), maxConcurrentReads, true, func(index int) error {
+	// The scan's own goroutine needs no slot, so it never waits for another scan.
+	slotCount := acquireFreeSlots(target.store.scanSlots, min(len(scattered), maxConcurrentReads)-1)
+	defer func() {
+		for range slotCount {
+			<-target.store.scanSlots
+		}
+	}()
+	if slotCount == 0 {
+		return
+	}
+	_ = runTasks(len(scattered), 1+slotCount, true, func(index int) error {
 		loader := Iterator{
 			entry: scattered[index], reader: target.newVersionReader(), schema: iterator.schema, index: iterator.index,
 			height: iterator.height, versionCount: iterator.versionCount, includesTombstones: iterator.includesTombstones,
@@ -127,4 +139,16 @@ func (iterator *Iterator) preloadEntries(items []overlay.Item) {
 		_, _ = loader.resolveEntry()
 		return nil
 	})
+}
+
+// acquireFreeSlots adds up to maxCount elements to slots without waiting, and returns their number.
+func acquireFreeSlots(slots chan<- struct{}, maxCount int) (count int) {
+	for ; count < maxCount; count++ {
+		select {
+		case slots <- struct{}{}:
+		default:
+			return count
+		}
+	}
+	return count
 }

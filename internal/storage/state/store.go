@@ -96,12 +96,12 @@ type Store struct {
 	bitmapPool *bitmap.Pool
 	hints      hintCache
 	scans      lsm.SpaceMap[scanHistory]
-	// prefetchSlots has an element for each disk read that a Prefetcher is making.
-	prefetchSlots chan struct{}
-	results       *recordlog.Log
-	catalogs      catalogCache
-	pastKeys      pastKeyCache
-	damage        chan *DamageError
+	// prefetchSlots has an element for each disk read that a Prefetcher is making, and scanSlots for each one ahead of a scan.
+	prefetchSlots, scanSlots chan struct{}
+	results                  *recordlog.Log
+	catalogs                 catalogCache
+	pastKeys                 pastKeyCache
+	damage                   chan *DamageError
 
 	snapshot atomic.Pointer[Snapshot]
 	layers   atomic.Pointer[indexLayers]
@@ -150,6 +150,7 @@ func Open(options Options) (*Store, error) {
 		bitmapPool:    bitmap.NewPool(options.CacheBytes / 8),
 		hints:         newHintCache(options.CacheBytes / 128),
 		prefetchSlots: make(chan struct{}, maxPrefetchReads),
+		scanSlots:     make(chan struct{}, maxScanReads),
 		tables:        map[table.ID]*tableStore{},
 		damage:        make(chan *DamageError, 1),
 		captured:      make(chan struct{}),
