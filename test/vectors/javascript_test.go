@@ -147,7 +147,7 @@ func TestReencodedReceiptIsNoForgery(t *testing.T) {
 	}
 }
 
-// TestDocumentsFromRunningNetwork covers the column types, large values and fill values that the vectors lack.
+// TestDocumentsFromRunningNetwork covers the column types, large values, fill values, rules and imported rows that the vectors lack.
 func TestDocumentsFromRunningNetwork(t *testing.T) {
 	clustertest.RequireProgram(t, "node")
 	network := clustertest.Start(t, cluster.Options{Topology: clustertest.SmallTopology})
@@ -166,6 +166,11 @@ func TestDocumentsFromRunningNetwork(t *testing.T) {
 		`UPDATE samples SET quantity = 1 WHERE id >= 5`,
 		`ALTER TABLE samples ADD fee DECIMAL(5,2) DEFAULT 1.5 FIRST, ADD kind ENUM('p','q') DEFAULT 'q', DROP code`,
 		`DELETE FROM samples WHERE id = 4`,
+		`ALTER TABLE samples SET POLICY (INSERT CHECK (EXISTS (SELECT 1 FROM samples WHERE id = NEW.quantity)), UPDATE COLUMNS (note),
+			TRANSACTION CHECK (SUM(NEW.amount) = SUM(OLD.amount) GROUP BY grade), ALTER BY OWNER)`,
+		`GRANT IMPORT ON samples TO 'party1' UNTIL '2999-01-01'`,
+		`SET ledger_historical_import = 1`,
+		`INSERT INTO samples (id, note) VALUES (7, REPEAT('c', 8192))`,
 	} {
 		_, err := database.Exec(statement)
 		require.NoError(t, err, statement)
@@ -192,9 +197,10 @@ func TestDocumentsFromRunningNetwork(t *testing.T) {
 		}
 		return nil
 	})
-	for key, expectedRowCount := range map[string]int{"-300": 1, "1": 1, "2": 1, "3": 1, "4": 0, "5": 1, "6": 1} {
+	for key, expectedRowCount := range map[string]int{"-300": 1, "1": 1, "2": 1, "3": 1, "4": 0, "5": 1, "6": 1, "7": 1} {
 		actual := compareVerifiers("prove", "--url", verifier.HTTPURL, "--token", verifier.Token, "--table", "trade.samples",
 			"--key="+key, "--height", fmt.Sprint(receipt["height"]), "--output", documentPath)
 		require.Len(t, actual["rows"], expectedRowCount, "key=%s", key)
+		require.Equal(t, key == "7", actual["imported_rows"] != nil, "key=%s", key)
 	}
 }
