@@ -26,6 +26,7 @@ func newSubmitCommand(directory *string) *cobra.Command {
 	command := &cobra.Command{Use: "submit", Short: "Submit trade transactions to a network that has no table yet", Args: cobra.NoArgs}
 	rate := command.Flags().Float64("rate", 37_500, "transactions per second over all emulated parties")
 	hasConstraints := command.Flags().Bool("constraints", false, "use the schema and the idempotency keys of vinterdb bench --constraints")
+	hasRules := command.Flags().Bool("rules", false, "with --constraints: add the rules of vinterdb bench --rules")
 	setPartyAction(command, directory, func(manifest *cluster.Manifest, nodes []emulatedNode) error {
 		var load tradeLoad
 		group, ctx := errgroup.WithContext(command.Context())
@@ -36,7 +37,7 @@ func newSubmitCommand(directory *string) *cobra.Command {
 			group.Go(func() error { return submitter.run(ctx) })
 		}
 		group.Go(func() error { return load.followHeight(ctx, manifest.ListNodes(proof.RoleVerifier)[0]) })
-		group.Go(func() error { return load.submitTrades(ctx, *rate, *hasConstraints) })
+		group.Go(func() error { return load.submitTrades(ctx, *rate, *hasConstraints, *hasRules) })
 		return group.Wait()
 	})
 	return command
@@ -57,8 +58,11 @@ func (load *tradeLoad) followHeight(ctx context.Context, source cluster.Node) er
 	return ctx.Err()
 }
 
-func (load *tradeLoad) submitTrades(ctx context.Context, rate float64, hasConstraints bool) error {
+func (load *tradeLoad) submitTrades(ctx context.Context, rate float64, hasConstraints, hasRules bool) error {
 	generator, err := tradeledger.New(rand.Uint64(), hasConstraints)
+	if err == nil && hasRules {
+		err = generator.AddRules()
+	}
 	if err != nil {
 		return err
 	}

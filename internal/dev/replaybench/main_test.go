@@ -50,6 +50,11 @@ func TestGeneratedLedgerWithConstraints(t *testing.T) {
 	require.Greater(t, actual.Storage.Versions, actual.Rows+3*actual.Transactions/2, "each transaction also stores its idempotency key")
 }
 
+// The command fails if a rule aborts a transaction.
+func TestGeneratedLedgerSatisfiesTheRules(t *testing.T) {
+	runCommand(t, "--constraints", "--rules", "--rows", "20000", "--transactions", "5000")
+}
+
 func TestSlowReadsOfColdRowsDelayBatchesAndChangeNoResult(t *testing.T) {
 	arguments := []string{"--constraints", "--rows", "40000", "--transactions", "1000", "--cache-mib", "1"}
 	actual := runCommand(t, append(arguments, "--real-time", "--checkpoint-delay", "0s", "--cold-rows", "--read-latency", "1ms")...)[0]

@@ -55,6 +55,9 @@ func (run *benchmark) measureRecorded(ctx context.Context) error {
 
 func (run *benchmark) measureGenerated(ctx context.Context) (err error) {
 	run.generator, err = tradeledger.New(run.options.seed, run.options.hasConstraints)
+	if err == nil && run.options.hasRules {
+		err = run.generator.AddRules()
+	}
 	if err != nil {
 		return err
 	}
@@ -99,6 +102,8 @@ func (run *benchmark) restoreGenerator() error {
 	}
 	if schema := run.store.Snapshot().Catalog().GetSchema(tradeledger.Asks); schema != nil && (len(schema.ForeignKeys) > 0) != run.options.hasConstraints {
 		return fmt.Errorf("--data-directory=%s was generated with --constraints=%t", run.options.dataDirectory, !run.options.hasConstraints)
+	} else if schema != nil && (schema.FindOrdinal("deadline") >= 0) != run.options.hasRules {
+		return fmt.Errorf("--data-directory=%s was generated with --rules=%t", run.options.dataDirectory, !run.options.hasRules)
 	}
 	saved, err := generatorFormat.ReadFile(vfs.Default, run.getPath(generatorFileName))
 	if err == nil {

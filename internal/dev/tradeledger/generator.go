@@ -44,7 +44,7 @@ type Generator struct {
 	// RowCount and AbortCount are what replaying all batches so far must give.
 	RowCount, AbortCount uint64
 
-	hasConstraints bool
+	hasConstraints, hasRules bool
 
 	source     *rand.PCG
 	random     *rand.Rand

@@ -97,7 +97,7 @@ func (generator *Generator) buildTrade() {
 		if ask, isCurrent := generator.readRow(Asks, openAsk, true); isCurrent {
 			generator.addRead(rowID{Offers, 2 * generator.random.Int64N(tradesPerBatch)}, 0)
 			generator.updateColumn(ask, "status", table.NewString("contracted"), noStage)
-			generator.recordWrite(generator.insertNewRow(Contracts, ask.key), signedContract)
+			generator.recordWrite(generator.insertNewRow(Contracts, generator.drawContractAsk(ask.key)), signedContract)
 		}
 	case permille < 437:
 		if contract, isCurrent := generator.readRow(Contracts, signedContract, true); isCurrent {

@@ -76,6 +76,8 @@ func (generator *Generator) drawValue(row rowID, columnName string, parentKey in
 	case "quantity":
 		if row.table == Prices {
 			return table.NewInt(initialStock)
+		} else if row.table == Contracts && generator.hasRules {
+			return table.NewInt(contractQuantity)
 		}
 		return table.NewInt(1 + random.Int64N(200))
 	case "balance":
@@ -91,7 +93,12 @@ func (generator *Generator) drawValue(row rowID, columnName string, parentKey in
 			return source.drawText(1000 + random.IntN(950))
 		}
 		return source.drawText(16 + random.IntN(48))
+	case "deadline":
+		return table.NewDatetime(askDeadline.UnixMicro())
 	case "offer_id":
+		if generator.hasRules {
+			return table.NewInt(2 * parentKey)
+		}
 		return table.NewInt(2 * random.Int64N(min(generator.tradeCount, poolCapacity)))
 	case "reference":
 		return generator.drawReference()
