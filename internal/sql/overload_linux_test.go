@@ -27,11 +27,11 @@ func dialNode(t *testing.T, node *sqltest.Node) *sqlclient.Conn {
 	return conn
 }
 
-// costlyAdmission makes each admitted transaction occupy a processor for a millisecond.
+// costlyAdmission refuses every long statement, and makes each admitted transaction occupy a processor for a millisecond.
 type costlyAdmission struct{}
 
-func (costlyAdmission) AdmitTransaction(isOverdue bool) error {
-	if isOverdue {
+func (costlyAdmission) AdmitTransaction(isOverdue, isLong bool) error {
+	if isOverdue || isLong {
 		return &sqlerror.Error{Code: sqlerror.CodeOverloaded, HasRolledBack: true}
 	}
 	for start := time.Now(); time.Since(start) < time.Millisecond; {
@@ -102,7 +102,9 @@ func TestSilentClientsHoldNoTurn(t *testing.T) {
 func TestLongStatementsWaitForTurnsAndCanBeInterrupted(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
 	scheduler := new(priority.Scheduler)
-	node := sqltest.NewNetwork(t, nil).StartNode(1, func(config *sqlserver.Config) { config.Engine.Scheduler = scheduler })
+	node := sqltest.NewNetwork(t, nil).StartNode(1, func(config *sqlserver.Config) {
+		config.Engine.Scheduler, config.Engine.Admission = scheduler, costlyAdmission{}
+	})
 	const report = "WITH RECURSIVE n(v) AS (SELECT 1 UNION ALL SELECT v + 1 FROM n WHERE v < 999) SELECT COUNT(*) FROM n a, n b, n c, n d WHERE a.v + b.v > c.v + d.v"
 	const reportCount = 6
 	control, results := dialNode(t, node), make(chan error, reportCount)
@@ -124,4 +126,6 @@ func TestLongStatementsWaitForTurnsAndCanBeInterrupted(t *testing.T) {
 		require.EqualValues(t, sqlerror.CodeInterrupted, sqlclient.GetErrorNumber(<-results))
 	}
 	require.Zero(t, scheduler.CountWaitingTasks())
+	_, err := control.Exec(report)
+	require.True(t, sqlclient.IsShed(err), "the statement is now known as long: %v", err)
 }

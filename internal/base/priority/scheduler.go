@@ -5,6 +5,7 @@ import (
 	"runtime/metrics"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -23,6 +24,8 @@ const (
 type Scheduler struct {
 	// readProcessorCounts replaces the function of that name in tests.
 	readProcessorCounts func() (totalCount, idleCount int)
+
+	longJobCount atomic.Int64
 
 	mutex   sync.Mutex
 	waiting turnQueue

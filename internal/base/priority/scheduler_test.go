@@ -30,11 +30,13 @@ func newMachineModel(processorCount, foregroundCount int) *machineModel {
 // compute returns the processor time that one task has got when ctx ends.
 func (machine *machineModel) compute(ctx context.Context) (usedTime time.Duration) {
 	var task Task
+	job := Job{Scheduler: &machine.Scheduler}
+	defer job.Finish()
 	for ; ctx.Err() == nil; usedTime += stepDuration {
 		machine.runningCount.Add(1)
 		time.Sleep(stepDuration)
 		machine.runningCount.Add(-1)
-		task.YieldIfDue(ctx, &machine.Scheduler)
+		job.YieldIfDue(ctx, &task)
 	}
 	return usedTime
 }
@@ -99,5 +101,26 @@ func TestYoungTaskPassesOldOnesAndAbandonedTurnsExpire(t *testing.T) {
 			require.Equal(t, expected, <-order)
 			require.Equal(t, time.Duration(index+1)*turnExpiry, time.Since(start))
 		}
+	})
+}
+
+func TestBacklogCountsOnlyLongJobs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		machine := newMachineModel(2, 100)
+		ctx, cancel := context.WithCancel(t.Context())
+		var tasks sync.WaitGroup
+		for range 2 * MinOverloadLength {
+			tasks.Go(func() { new(Task).WaitForTurn(ctx, &machine.Scheduler) })
+		}
+		synctest.Wait()
+		require.False(t, machine.IsBacklogged(), "with handshakes")
+		for range MinOverloadLength {
+			tasks.Go(func() { machine.compute(ctx) })
+		}
+		time.Sleep(2 * unscheduledDuration)
+		require.True(t, machine.IsBacklogged())
+		cancel()
+		tasks.Wait()
+		require.Zero(t, machine.longJobCount.Load())
 	})
 }

@@ -6,10 +6,6 @@ import (
 )
 
 const (
-	// unscheduledDuration is the time for which a computation runs before it needs turns.
-	unscheduledDuration = 3 * time.Millisecond
-	// callsPerClockReading keeps short computations from reading the clock at all.
-	callsPerClockReading = 4
 	// In its first maxYoungTurnCount turns, a task passes the older ones that have waited for less than youngLead.
 	// That exceeds the turns of any ordinary handshake.
 	maxYoungTurnCount = 16
@@ -23,21 +19,6 @@ type Task struct {
 	callCount, turnCount uint
 	// rank orders the waiting tasks.
 	rank time.Time
-}
-
-// YieldIfDue is called between the steps of a computation, which should be much shorter than a millisecond. Once
-// the computation is long, it waits for its next turn or for the end of ctx.
-func (task *Task) YieldIfDue(ctx context.Context, scheduler *Scheduler) {
-	task.callCount++
-	if task.callCount%callsPerClockReading != 0 {
-		return
-	}
-	if task.turnEnd.IsZero() {
-		task.turnEnd = time.Now().Add(unscheduledDuration)
-	} else if time.Until(task.turnEnd) <= 0 {
-		task.WaitForTurn(ctx, scheduler)
-		task.turnEnd = time.Now().Add(turnDuration)
-	}
 }
 
 // WaitForTurn ends the task's turn, if it has one, and waits for the next or for the end of ctx. Young tasks run

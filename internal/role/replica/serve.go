@@ -80,7 +80,7 @@ func (r *replica) serveSQL(ctx context.Context) error {
 		MaxConnections: config.MaxConnections, Logger: r.runtime.Logger,
 		Engine: engine.Config{
 			PlannedStatements: plannedStatements, ActiveCommitCount: &r.activeCommitCount,
-			Admission: newAdmission(r), Scheduler: scheduler,
+			Admission: newAdmission(r, scheduler), Scheduler: scheduler,
 			Node: r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
 			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20, MemoryPoolBytes: memorybudget.Detect().ChooseSQLPoolBytes(r.runtime.Config.Storage.CacheMiB),
 		},

@@ -14,17 +14,17 @@ import (
 type Admission interface {
 	// CheckClients returns an error while the node's clients must move to its siblings.
 	CheckClients() error
-	// AdmitTransaction precedes the first statement of a transaction. isOverdue is wire.Conn.IsOverdue. A refusal
-	// leaves no transaction open, which saves the client a ROLLBACK.
-	AdmitTransaction(isOverdue bool) error
+	// AdmitTransaction precedes the first statement of a transaction. isOverdue is wire.Conn.IsOverdue, and isLong says
+	// that the statement's last execution needed turns. A refusal leaves no transaction open, which saves the client a ROLLBACK.
+	AdmitTransaction(isOverdue, isLong bool) error
 	// AdmitWrite precedes the first statement of a transaction that writes rows.
 	AdmitWrite() error
 }
 
 // admitStatement returns the node's refusal of statement. After an admission, the session's statements have priority
 // until its transaction ends.
-func (session *Session) admitStatement(statement *parse.Statement) error {
-	admission := session.engine.admission
+func (session *Session) admitStatement(cached *statement) error {
+	admission, statement := session.engine.admission, cached.parsed
 	if admission == nil {
 		return nil
 	}
@@ -32,7 +32,7 @@ func (session *Session) admitStatement(statement *parse.Statement) error {
 		return err
 	}
 	if !session.isAdmitted && session.startsTransaction(statement) {
-		if err := admission.AdmitTransaction(session.conn.IsOverdue()); err != nil {
+		if err := admission.AdmitTransaction(session.conn.IsOverdue(), cached.isLong.Load()); err != nil {
 			session.abandonTransaction(statement)
 			return err
 		}
@@ -43,6 +43,13 @@ func (session *Session) admitStatement(statement *parse.Statement) error {
 		return admission.AdmitWrite()
 	}
 	return nil
+}
+
+// recordLength writes only a change, because all cores share cached.
+func (execution *execution) recordLength(cached *statement) {
+	if isLong := execution.job.Finish(); isLong != cached.isLong.Load() {
+		cached.isLong.Store(isLong)
+	}
 }
 
 // abandonTransaction undoes what hints or pipelined statements have done for the transaction that statement would start.

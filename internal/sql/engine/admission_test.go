@@ -24,7 +24,7 @@ func refuseIf(flag *atomic.Bool) error {
 	return nil
 }
 
-func (admission *switchedAdmission) AdmitTransaction(bool) error {
+func (admission *switchedAdmission) AdmitTransaction(_, _ bool) error {
 	return refuseIf(&admission.isShedding)
 }
 

@@ -18,9 +18,10 @@ func (execution *execution) executeStatement(cached *statement) error {
 	} else if count := len(execution.template.Parameters); count != statement.ParameterCount {
 		return sqlerror.NewError(sqlerror.CodeWrongArguments, "The statement has %d placeholders and %d parameters", statement.ParameterCount, count)
 	}
-	if err := session.admitStatement(statement); err != nil {
+	if err := session.admitStatement(cached); err != nil {
 		return err
 	}
+	defer execution.recordLength(cached)
 	if !isRetriedWithTransaction(statement) {
 		// The statement may commit the open transaction, or start a new one.
 		session.forbidRetry()

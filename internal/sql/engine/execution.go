@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
+	"github.com/vinterhall/vinterdb/internal/base/priority"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
@@ -24,6 +25,7 @@ type execution struct {
 	// For a statement without a template, template holds only the parameters.
 	template template.Template
 	scalar   scalar.Statement
+	job      priority.Job
 	// environment belongs to the current attempt.
 	environment execute.Environment
 	write       dml.Execution
@@ -63,11 +65,12 @@ func (session *Session) acquireExecution() *execution {
 	acquired, isPooled := executionPool.Get().(*execution)
 	if !isPooled {
 		acquired = new(execution)
-		acquired.scalar = scalar.Statement{AddWarning: acquired.addWarning, Reserve: acquired.reserveMemory, Session: acquired}
+		acquired.scalar = scalar.Statement{AddWarning: acquired.addWarning, Reserve: acquired.reserveMemory, Session: acquired, Job: &acquired.job}
 		acquired.environment = execute.Environment{Statement: &acquired.scalar, FindSnapshot: acquired.findSnapshot}
 		acquired.sendRow = acquired.writeRow
 	}
 	acquired.session, acquired.memory.Pool, acquired.usedBytes, acquired.planBytes = session, &session.engine.statementMemory, 0, 0
+	acquired.job.Scheduler = session.engine.scheduler
 	return acquired
 }
 
@@ -78,6 +81,7 @@ func (execution *execution) release() {
 	execution.session.setPrunedReadContext(execution.session.Context()) // The attempt's context may have a timeout.
 	const maxRetainedParameters, maxRetainedBytes = 1 << 16, 64 << 10
 	execution.memory.Release()
+	execution.job.Finish()
 	if cap(execution.template.Parameters)+cap(execution.template.RepeatedParameters) > maxRetainedParameters || cap(execution.scratch) > maxRetainedBytes {
 		return
 	}
@@ -95,7 +99,7 @@ func (execution *execution) release() {
 func (execution *execution) beginAttempt(ctx context.Context, transaction *txn.Transaction, isWrite bool) {
 	session, statement, environment := execution.session, &execution.scalar, &execution.environment
 	statement.Cancel, statement.Now, statement.Zone, statement.IsStrict = ctx, session.process.startTime, session.TimeZone, isWrite
-	statement.Party, statement.GroupConcatMaxLength, statement.Scheduler = session.partyName, session.GroupConcatMaxLength, session.engine.scheduler
+	statement.Party, statement.GroupConcatMaxLength = session.partyName, session.GroupConcatMaxLength
 	environment.Parameters, environment.Transaction, environment.MaxRecursionDepth = execution.template.Parameters, transaction, session.MaxRecursionDepth
 	execution.usedBytes, execution.assignedID, execution.hasAssignedID = execution.planBytes, 0, false
 	execution.checksum, execution.hasSideEffects, environment.ClaimedKeys = 0, false, nil

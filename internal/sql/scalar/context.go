@@ -25,10 +25,10 @@ const (
 type Statement struct {
 	// Cancel ends long evaluations with its cause.
 	Cancel context.Context
-	// Scheduler gives long evaluations their turns. It needs Cancel.
-	Scheduler *priority.Scheduler
-	Now       time.Time
-	Zone      *time.Location
+	// Job gives long evaluations their turns. It needs Cancel.
+	Job  *priority.Job
+	Now  time.Time
+	Zone *time.Location
 	// IsStrict turns warnings into errors, as in a statement that writes.
 	IsStrict             bool
 	Party                string
@@ -96,8 +96,8 @@ func (ctx *Context) Warn(code sqlerror.Code, format string, arguments ...any) ta
 // CheckCanceled records a cancellation as the error, and reports whether there is any error. In a long evaluation
 // it first yields the processor to work of higher priority.
 func (ctx *Context) CheckCanceled() bool {
-	if ctx.err == nil && ctx.Scheduler != nil {
-		ctx.task.YieldIfDue(ctx.Cancel, ctx.Scheduler)
+	if ctx.err == nil && ctx.Job != nil {
+		ctx.Job.YieldIfDue(ctx.Cancel, &ctx.task)
 	}
 	if ctx.err == nil && ctx.Cancel != nil && ctx.Cancel.Err() != nil {
 		ctx.err = context.Cause(ctx.Cancel)
