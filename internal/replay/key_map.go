@@ -23,6 +23,7 @@ type keyMapItem struct {
 	scope keyScope
 	key   []byte
 	value int
+	hash  uint32 // Set once there are buckets.
 }
 
 // keyScope is up to two numbers, such as the IDs of a table and an index.
@@ -67,30 +68,35 @@ func (keys *keyMap) find(scope keyScope, key []byte) *int {
 
 // add takes a key that is absent, and that stays unchanged until reset.
 func (keys *keyMap) add(scope keyScope, key []byte, value int) {
-	keys.reserve(1)
-	keys.items = append(keys.items, keyMapItem{scope, key, value})
+	keys.growBuckets()
+	keys.items = append(keys.items, keyMapItem{scope: scope, key: key, value: value})
 	if len(keys.buckets) > 0 {
+		keys.items[len(keys.items)-1].hash = keys.hashKey(scope, key)
 		keys.fillBucket(len(keys.items) - 1)
 	}
 }
 
-// reserve makes room for addedCount more keys.
-func (keys *keyMap) reserve(addedCount int) {
-	count := len(keys.items) + addedCount
+// growBuckets makes room for one more key. It grows by a factor of four.
+func (keys *keyMap) growBuckets() {
+	count := len(keys.items) + 1
 	if count <= maxLinearKeys || 2*count <= len(keys.buckets) {
 		return
 	}
 	if keys.seed == (maphash.Seed{}) {
 		keys.seed = maphash.MakeSeed()
 	}
-	keys.buckets = append(keys.buckets[:0], make([]keyMapBucket, 4<<(bits.Len(uint(count))-1))...)
+	isHashed := len(keys.buckets) > 0
+	keys.buckets = append(keys.buckets[:0], make([]keyMapBucket, 4<<bits.Len(uint(count)))...)
 	for index := range keys.items {
+		if item := &keys.items[index]; !isHashed {
+			item.hash = keys.hashKey(item.scope, item.key)
+		}
 		keys.fillBucket(index)
 	}
 }
 
 func (keys *keyMap) fillBucket(index int) {
-	hash, mask := keys.hashKey(keys.items[index].scope, keys.items[index].key), uint32(len(keys.buckets)-1)
+	hash, mask := keys.items[index].hash, uint32(len(keys.buckets)-1)
 	probe := hash
 	for keys.buckets[probe&mask].itemNumber != 0 {
 		probe++

@@ -24,7 +24,6 @@ func TestKeyMapEqualsMap(t *testing.T) {
 				continue
 			}
 			require.Nil(t, actual.find(scope, key))
-			actual.reserve(rapid.IntRange(0, 12).Draw(t, "reserved"))
 			actual.add(scope, key, value)
 			expected[mapKey{scope, string(key)}] = value
 		}
