@@ -56,3 +56,27 @@ The machines committed 50,196 and 46,723 tx/s.
 ## With admission, one fetcher per party and checkpoints at the followers
 
 **Question.** What do the choice of the leader, the removed hop, one copy per party and moving a slow node's work gain with 160 real nodes? Do 13 parties that are cut off for 25 s affect the others, and how soon do they commit again?
+
+At bcaaa366, on other VMs with more steal time at the log: 30 s with `--constraints`, then 81 s of `trade`, of which the table has the first 27. **Neither run has checks or overall percentiles.** A slow node refused
+the coordinator's connection in the first run and a worker's in the second, because the benchmark did not expect error 1290 from a current node.
+
+| Phase, mean per machine | `trade`: half of the machines | 90% | Last | `--constraints`: half | 90% | Last |
+|---|--:|--:|--:|--:|--:|--:|
+| `queue` | 2.6 | 3.0 | 3.7 | 2.4 | 2.8 | 3.2 |
+| `submit` | 5.6 | 7.9 | 23.2 | 8.1 | 10.0 | 12.5 |
+| `distribute` and `replicate`, until a serving log node has the checkpoint | 9.6 | 13.4 | 45.8 | 13.5 | 16.4 | 32.3 |
+| `send`, `deliver` and `relay` | 7.2 | 16.0 | 45.0 | 10.2 | 19.5 | 42.5 |
+| `replay` | 3.5 | 12.6 | 70 | 10.0 | 32.5 | 1,802 |
+| `siblings` | 5.0 | 11.6 | 47.3 | 5.8 | 15.6 | 86.8 |
+| Whole transaction, p50 | 64 | 92 | 4,391 | 79 | 262 | 6,652 |
+| Whole transaction, p99 | 225 | 1,278 | 5,734 | 440 | 2,703 | 8,651 |
+| The floor, p50 and p99 over all machines | 39, 67 | | | 41, 145 | | |
+
+The machines committed 49,789 and 49,919 tx/s. Rows that join stages add their quantiles.
+
+- **Until a follower has the checkpoint** took 9.6 instead of 15.8, and 13.5 instead of 48. The leadership moved three times. The last move, 2 s into the `trade` run, accounts for that run's p99:
+  from second 12 on, the median machine's p99 of a second was 83 to 99.
+- **The way to the party became slower**, from 2.4 to 7.2. With one copy, nothing takes the faster of two paths. Part of the rise is a correction: the earlier run omitted nodes behind a second relay.
+- **Slow nodes withdrew 501 times in all, often for a few seconds only.** Parties with two slow nodes kept a p50 of 4 to 6 s and refused nothing.
+- **Thirteen parties were cut off for 25 s.** The others kept their rate and a p99 of 78 to 103, which rose to 165 for 6 s of the catch-up. The first of the thirteen committed 9 s after the network returned,
+  and 32 of their 38 reporting nodes after 17 s, when the run ended. The target was 11 s.
