@@ -116,7 +116,7 @@ func (c *client) runTransaction(replica cluster.Node, body func(*attempt) error)
 	} else {
 		record.Error = err.Error()
 		c.reportClientError(replica.Name, record, err)
-		if _, err := conn.Exec("ROLLBACK; SET idempotency_key = ''"); err != nil {
+		if err := errors.Join(conn.Rollback(), setIdempotencyKey(conn, "")); err != nil {
 			c.closeConnection(replica.Name)
 		}
 	}

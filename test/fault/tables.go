@@ -82,9 +82,13 @@ func (a *attempt) changeStableTable() error {
 	return err
 }
 
-// useKeyBeforeEmptyTransaction sets a key that has to outlast a transaction without writes.
+// useKeyBeforeEmptyTransaction sets a key that has to outlast a transaction without writes, which that of a hint does not.
 func (a *attempt) useKeyBeforeEmptyTransaction() error {
-	err := a.beginTransaction(true)
+	a.lookupKey = a.formatIdempotencyKey()
+	err := setIdempotencyKey(a.conn, a.lookupKey)
+	if err == nil {
+		_, err = a.conn.Exec("BEGIN")
+	}
 	if err == nil {
 		_, err = a.conn.Exec("ROLLBACK")
 	}

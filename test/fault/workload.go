@@ -87,6 +87,9 @@ func (a *attempt) formatIdempotencyKey() string { return fmt.Sprintf("request-%d
 
 func (a *attempt) useIdempotencyKey() error {
 	a.lookupKey = a.formatIdempotencyKey()
+	if a.usesHints() {
+		return a.conn.SetHints(sqlclient.Hints{Key: a.lookupKey})
+	}
 	return setIdempotencyKey(a.conn, a.lookupKey)
 }
 
@@ -96,9 +99,15 @@ func (a *attempt) beginTransaction(hasIdempotencyKey bool) error {
 			return err
 		}
 	}
+	if a.usesHints() {
+		return a.conn.SetHints(sqlclient.Hints{Key: a.lookupKey, StartsTransaction: true})
+	}
 	_, err := a.conn.Exec("BEGIN")
 	return err
 }
+
+// usesHints selects the transactions whose first statement carries their key and BEGIN.
+func (a *attempt) usesHints() bool { return a.record.ID%2 == 0 }
 
 // recordAppend returns the text of a new element. It is recorded before it is sent, as the reply may be lost.
 func (a *attempt) recordAppend(key history.Key) string {
