@@ -26,6 +26,22 @@ type replayingSocket struct {
 	pendingCount atomic.Int64
 	commands     [][]byte
 	postponed    []byte
+	// sampleTimes has the time of every sampleCommandCount-th repeated command.
+	sampleTimes []time.Time
+}
+
+const sampleCommandCount = 200
+
+// measureFastestDecile returns the nanoseconds per command that a tenth of the samples undercut. Other load on the machine affects that least.
+func (socket *replayingSocket) measureFastestDecile() float64 {
+	var durations []time.Duration
+	for index := 1; index < len(socket.sampleTimes); index++ {
+		durations = append(durations, socket.sampleTimes[index].Sub(socket.sampleTimes[index-1]))
+	}
+	if slices.Sort(durations); len(durations) == 0 {
+		return 0
+	}
+	return float64(durations[len(durations)/10]) / sampleCommandCount
 }
 
 func (socket *replayingSocket) Read(buffer []byte) (size int, err error) {
@@ -40,6 +56,9 @@ func (socket *replayingSocket) Read(buffer []byte) (size int, err error) {
 		socket.postponed = slices.Clone(buffer[:size])
 	}
 	if count := socket.pendingCount.Load(); count > 0 {
+		if count%sampleCommandCount == 0 {
+			socket.sampleTimes = append(socket.sampleTimes, time.Now())
+		}
 		socket.pendingCount.Store(count - 1)
 		return copy(buffer, socket.commands[len(socket.commands)-1-int(count-1)%len(socket.commands)]), nil
 	}
@@ -124,11 +143,13 @@ func BenchmarkStatement(b *testing.B) {
 					}
 				}
 				socket.isRecording.Store(false)
-				socket.pendingCount.Store(int64(b.N * len(listTradeOperations(0)[name])))
+				commandCount := len(listTradeOperations(0)[name])
+				socket.pendingCount.Store(int64(b.N * commandCount))
 				b.ReportAllocs()
 				b.ResetTimer()
 				_, err = conn.Exec("DO 0")
 				require.NoError(b, err)
+				b.ReportMetric(socket.measureFastestDecile()*float64(commandCount), "p10-ns/op")
 			})
 		}
 	}
