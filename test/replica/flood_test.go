@@ -18,8 +18,8 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// floodLog submits valid writes with the key of a node that has never run, without waiting for outcomes.
-func floodLog(t *testing.T, configPath string) {
+// connectToLog uses the key of a node that has never run.
+func connectToLog(t *testing.T, configPath string) (*logclient.Client, nodeconfig.Identity) {
 	config, err := nodeconfig.Load(configPath)
 	require.NoError(t, err)
 	identity, err := nodeconfig.LoadIdentity(config)
@@ -32,6 +32,14 @@ func floodLog(t *testing.T, configPath string) {
 	var workers sync.WaitGroup
 	t.Cleanup(workers.Wait)
 	workers.Go(func() { _ = client.Run(t.Context()) })
+	return client, identity
+}
+
+// floodLog submits valid writes without waiting for outcomes.
+func floodLog(t *testing.T, configPath string) {
+	client, identity := connectToLog(t, configPath)
+	var workers sync.WaitGroup
+	t.Cleanup(workers.Wait)
 	workers.Go(func() {
 		for sequence := uint64(0); context.Cause(t.Context()) == nil; {
 			now := proof.NewTimestamp(time.Now())

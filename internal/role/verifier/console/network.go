@@ -26,11 +26,12 @@ type networkDescription struct {
 	Quorum       int             `json:"quorum"`
 	Stale        bool            `json:"stale"`
 	// Alarms are this verifier's, including the acknowledged ones.
-	Alarms     []alarmstore.Alarm `json:"alarms"`
-	Parties    []partyDescription `json:"parties"`
-	Nodes      []nodeSample       `json:"nodes"`
-	Throughput []throughputPoint  `json:"throughput"`
-	Latency    []latencyPoint     `json:"latency"`
+	Alarms     []alarmstore.Alarm       `json:"alarms"`
+	Throttles  []httpapi.ThrottleStatus `json:"throttles,omitempty"`
+	Parties    []partyDescription       `json:"parties"`
+	Nodes      []nodeSample             `json:"nodes"`
+	Throughput []throughputPoint        `json:"throughput"`
+	Latency    []latencyPoint           `json:"latency"`
 	// CurrentPerSecond is the throughput in the currentRateWindow before Time, as in throughputPoint.
 	CurrentPerSecond *float64 `json:"current_per_second"`
 	// HasUnreadableBatch says that a lag or a throughput is missing because its batch cannot be read.
@@ -64,7 +65,7 @@ func (console *Console) describeNetwork(ctx context.Context, request apiRequest)
 	description := &networkDescription{
 		Time: sample.timestamp, Height: status.Height, QuorumHeight: status.QuorumHeight, Stale: status.Stale,
 		Quorum: console.runtime.Endpoint.Membership().Quorum(), Alarms: console.runtime.Alarms.List(),
-		Parties: []partyDescription{}, Nodes: sample.nodes, Latency: sample.latency,
+		Throttles: status.Throttles, Parties: []partyDescription{}, Nodes: sample.nodes, Latency: sample.latency,
 	}
 	for _, party := range status.Parties {
 		var lagSeconds *float64

@@ -33,7 +33,7 @@ export async function renderNetwork(parameters, signal) {
 
   async function refreshContent() {
     const network = await fetchJSON("network", { window: windowSeconds });
-    updateChildren(health, createHealthNotice(network), createStaleNotice(network.stale));
+    updateChildren(health, createHealthNotice(network), createStaleNotice(network.stale), ...(network.throttles ?? []).map(createThrottleNotice));
     updateChildren(body, createMetrics(network), createCharts(network, windowSeconds), createParties(network));
     // Replacing unchanged alarms would interrupt a click or a text selection.
     if (shownAlarms !== JSON.stringify(network.alarms)) {
@@ -101,6 +101,10 @@ function createHealthNotice(network) {
     return createNotice("error", createElement("b", {}, unreadableBatchText), " All nodes are up to date. No integrity alarm is active.");
   }
   return createNotice("success", `All ${nodes.length} nodes are up to date. No integrity alarm is active.`);
+}
+
+function createThrottleNotice({ party, transactions_per_second, reason }) {
+  return createNotice("warning", createElement("b", {}, `The log limits ${party} to ${formatCount(transactions_per_second, "transaction")} per second,`), ` because ${reason}.`);
 }
 
 function createAlarm(alarm) {
