@@ -26,7 +26,11 @@ type indexGaps struct {
 	// addedBytes bounds the size of tree.
 	addedBytes int
 	isReadOnly bool
+	// mayHaveGaps is indexed by hashIndex. It saves the writes to other indexes a search of tree.
+	mayHaveGaps [256]bool
 }
+
+func hashIndex(id table.ID, index table.IndexID) uint8 { return uint8(11*uint64(id) + uint64(index)) }
 
 // indexGap is the range [lower, upper) of an index.
 type indexGap struct {
@@ -85,6 +89,7 @@ func (gaps *indexGaps) addGap(added indexGap) {
 	added.lower, added.upper = bytes.Clone(added.lower), bytes.Clone(added.upper)
 	gaps.addedBytes += bytesPerGap + len(added.lower) + len(added.upper)
 	gaps.tree.Set(added)
+	gaps.mayHaveGaps[hashIndex(added.table, added.index)] = true
 }
 
 // excludeEntries splits the gaps at the entries that change adds.
@@ -102,6 +107,9 @@ func (gaps *indexGaps) excludeEntries(change *rowChange, list *entryList) {
 }
 
 func (gaps *indexGaps) excludeKey(id table.ID, index table.IndexID, key []byte) {
+	if !gaps.mayHaveGaps[hashIndex(id, index)] {
+		return
+	}
 	if gap, isFound := gaps.findGap(id, index, key); isFound && bytes.Compare(gap.lower, key) <= 0 {
 		gaps.tree.Delete(gap)
 		gaps.addGap(indexGap{id, index, gap.lower, key})
