@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	defaultMaxPrefixRowBytes = 32 << 20
+	defaultMaxPrefixRowBytes = 8 << 20
 	bytesPerCachedRow        = 128
 	// maxCachedPrefixes applies to one table. It bounds the cost that the cache adds to a write, which is not metered.
 	maxCachedPrefixes = 4

@@ -30,7 +30,7 @@ type Options struct {
 	MinOverlapBytes int
 	// MinGapScanTime is the duration from which an empty range of an index is cached. The default is 100 µs.
 	MinGapScanTime time.Duration
-	// MaxPrefixRowBytes bounds the cache of the rows that rules read through an index. The default is 32 MiB.
+	// MaxPrefixRowBytes bounds the cache of the rows that rules read through an index. The default is 8 MiB.
 	MaxPrefixRowBytes int
 }
 
