@@ -153,11 +153,7 @@ func (c *Client) ResolveKey(ctx context.Context, key string) (*Receipt, error) {
 	if hash.UnmarshalText([]byte(strings.ToLower(key))) != nil {
 		return c.ResolveOutcome(ctx, key)
 	}
-	receipt, err := c.lookUpOutcome(ctx, key, key)
-	if err == nil && receipt.TransactionHash == hash {
-		return nil, fmt.Errorf("the node takes key=%s for a transaction's hash, as releases before format version 3 do", key)
-	}
-	return receipt, err
+	return c.lookUpOutcome(ctx, key, key)
 }
 
 // lookUpOutcome sets sessionKey, because LEDGER_OUTCOME does not take the session's idempotency key for a hash.

@@ -32,22 +32,6 @@ func (transaction *Transaction) ReadCatalog() {
 	_ = transaction.ReadSchema(catalog.Tables) // The schema of a system table is always current.
 }
 
-// requireCatalogReads refuses a feature that is serializable only if replay validates reads of the catalog.
-func (transaction *Transaction) requireCatalogReads(feature string) error {
-	if transaction.Rules().ChecksCatalogReads() {
-		return nil
-	}
-	return transaction.Rules().RequireVersion(2, feature)
-}
-
-// checkCatalogRead refuses a transaction whose ReadCatalog replay would not validate.
-func (transaction *Transaction) checkCatalogRead() error {
-	if !slices.ContainsFunc(transaction.tables, func(accessed *tableState) bool { return accessed.schema == catalog.Tables }) {
-		return nil
-	}
-	return transaction.requireCatalogReads("a write in a transaction that has listed the catalog or found a table absent")
-}
-
 // hasSameDefinitions reports whether what the transaction knows of the catalog through accessed also holds in next.
 func (transaction *Transaction) hasSameDefinitions(accessed *tableState, next *state.Snapshot) bool {
 	current, id := transaction.snapshot, accessed.schema.ID
@@ -94,8 +78,6 @@ func (transaction *Transaction) readCommandObjects(command txbody.Command) error
 		}
 	}
 	switch command := command.(type) {
-	case txbody.AlterDatabase:
-		return transaction.requireCatalogReads("ALTER DATABASE")
 	case txbody.CreateTable:
 		if err := transaction.readDatabase(command.Schema.Database); err != nil {
 			return err
@@ -117,7 +99,7 @@ func (transaction *Transaction) readTable(id table.ID) error {
 
 // readDatabase records a read of the defaults that a database gives its new tables.
 func (transaction *Transaction) readDatabase(name string) (err error) {
-	if database := transaction.Catalog().FindDatabase(name); database != nil && transaction.Rules().ChecksCatalogReads() {
+	if database := transaction.Catalog().FindDatabase(name); database != nil {
 		_, err = transaction.Get(catalog.Databases, database.EncodeDeletion().Key, table.AllColumns)
 	}
 	return err
@@ -136,9 +118,6 @@ func (transaction *Transaction) readParentTables(target *table.Schema) error {
 	for _, key := range target.ForeignKeys {
 		if current != nil && slices.ContainsFunc(current.ForeignKeys, func(existing table.ForeignKey) bool { return reflect.DeepEqual(existing, key) }) {
 			continue
-		}
-		if err := transaction.requireCatalogReads("adding a foreign key"); err != nil {
-			return err
 		}
 		if err := transaction.readTable(key.ParentTable); err != nil {
 			return err

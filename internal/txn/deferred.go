@@ -90,7 +90,7 @@ func (transaction *Transaction) deferWrite(write *bufferedWrite, operation *Oper
 	if err := operation.encodeInto(&write.Write, parameters); err != nil {
 		return 0, err
 	}
-	if err := transaction.checkLookups(&write.Write, operation); err != nil {
+	if err := transaction.checkLookups(operation); err != nil {
 		return 0, err
 	}
 	effect, err := transaction.bufferDeferredWrite(write, operation)

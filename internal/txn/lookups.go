@@ -57,10 +57,7 @@ func (operation *Operation) encodeSource(write *txbody.Write, encodeExpression f
 	}
 }
 
-func (transaction *Transaction) checkLookups(write *txbody.Write, operation *Operation) error {
-	if (write.Source != nil || write.Kind > txbody.Upsert) && !transaction.Rules().HasDeferredLookups() {
-		return ErrNotDeferrable
-	}
+func (transaction *Transaction) checkLookups(operation *Operation) error {
 	valueCount := 0
 	for _, lookup := range operation.lookups {
 		accessed, err := transaction.getTable(lookup.Schema)

@@ -11,7 +11,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/expr"
-	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -109,7 +108,6 @@ func TestLookupsUseValuesAtLedgerPosition(t *testing.T) {
 	require.Equal(t, "committed", blind.runCommand("commit"))
 	require.Equal(t, "conflict", observer.runCommand("commit"))
 	require.Equal(t, "20", database.beginSession(Options{}).runCommand("get 2 c"))
-	require.Equal(t, notDeferrable, database.beginSession(Options{Rules: format.NewRules(1)}).runCommand("select 4 k 1 c 10"))
 }
 
 func TestMergesOnStaleSnapshotsCommitAndEqualSerialModel(t *testing.T) {

@@ -199,9 +199,6 @@ func (transaction *Transaction) EncodeBody() ([]byte, error) {
 	case len(transaction.commands) > 0 && len(transaction.writes) > 0:
 		return nil, errors.New("encode transaction: schema commands cannot be combined with row writes")
 	}
-	if err := transaction.checkCatalogRead(); err != nil {
-		return nil, err
-	}
 	if err := transaction.refreshOldSnapshot(); err != nil {
 		return nil, err
 	}

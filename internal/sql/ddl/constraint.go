@@ -126,9 +126,9 @@ func (editor *tableEditor) addForeignKey(name string, clause *ast.ForeignKeyDefi
 func (editor *tableEditor) completeForeignKey(key *table.ForeignKey, definition foreignKeyDefinition) error {
 	if editor.DefersForeignKeys && !editor.isOwnName(definition.parent) && !editor.isNameTaken(definition.parent) {
 		definition.storeParentName(key)
-		return editor.requireUnvalidatedKeys("a foreign key to an absent table")
+		return nil
 	}
-	key.IsUnvalidated = editor.DefersForeignKeys && editor.Membership.Rules().HasUnvalidatedForeignKeys()
+	key.IsUnvalidated = editor.DefersForeignKeys
 	return editor.linkForeignKey(key, definition.parent, definition.parentColumns)
 }
 

@@ -170,5 +170,5 @@ func (planner *planner) setDatabasePolicy(name string, definition *parse.Policy)
 		return err
 	}
 	planner.addCommand(txbody.SetDatabasePolicy{Name: name, Policy: resolved})
-	return planner.Membership.Rules().RequireVersion(2, "a database policy without CREATE BY ALL, INSERT BY ALL, UPDATE BY ALL and DELETE BY ALL")
+	return nil
 }

@@ -57,9 +57,6 @@ func (planner *planner) detachChildren(dropped []table.ID) error {
 				return sqlerror.NewError(sqlerror.CodeRowIsReferenced, "Cannot drop table '%s': the foreign key '%s' of table '%s' refers to it",
 					planner.Catalog.GetSchema(parent).Name, reference.ForeignKey.Name, child.Name)
 			}
-			if err := planner.requireUnvalidatedKeys("dropping or truncating the parent of a foreign key"); err != nil {
-				return err
-			}
 			for position := range child.ForeignKeys {
 				if key := &child.ForeignKeys[position]; slices.Contains(dropped, key.ParentTable) {
 					describeForeignKey(reference.Child, key, planner.Catalog.GetSchema(key.ParentTable)).storeParentName(key)

@@ -8,11 +8,6 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// requireUnvalidatedKeys returns an error that names feature unless the active format version has unvalidated foreign keys.
-func (planner *planner) requireUnvalidatedKeys(feature string) error {
-	return planner.Membership.Rules().RequireVersion(3, feature)
-}
-
 // storeParentName makes key an unvalidated key that refers to the parent of definition by name.
 func (definition foreignKeyDefinition) storeParentName(key *table.ForeignKey) {
 	key.ParentTable, key.ParentColumns, key.IsUnvalidated = table.AbsentTableID, nil, true
