@@ -26,6 +26,9 @@ const (
 	// as the leader, for a time that doubles with each repetition.
 	minHandoverMemory = 30 * time.Second
 	maxHandoverMemory = 32 * minHandoverMemory
+	// A machine that was slow under load seems fast without it. So for maxHandoverMemory more, the node offers that round
+	// trip up to maxLastingRoundTrip, which a leader with long pauses still exceeds.
+	maxLastingRoundTrip = 10 * time.Millisecond
 	// maxHandoverAttempts bounds the attempts of one term in minHandoverMemory, because each failed one pauses commits.
 	maxHandoverAttempts = 3
 )
@@ -57,6 +60,8 @@ func (node *Node) getOfferedRoundTrip() time.Duration {
 		return 0
 	case node.now < node.handovers.memoryEnd:
 		return max(measured, node.handovers.leaderRoundTrip)
+	case node.now < node.handovers.memoryEnd+maxHandoverMemory:
+		return max(measured, min(node.handovers.leaderRoundTrip, maxLastingRoundTrip))
 	}
 	return measured
 }

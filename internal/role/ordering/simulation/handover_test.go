@@ -225,3 +225,20 @@ func TestHandoversBecomeRareWhenLeadingMakesEveryNodeSlow(t *testing.T) {
 	require.LessOrEqual(t, changeCounts[0], 8)
 	require.LessOrEqual(t, changeCounts[2]+changeCounts[3], 4)
 }
+
+func TestAFormerSlowLeaderReturnsOnlyInPlaceOfAMuchSlowerOne(t *testing.T) {
+	t.Parallel()
+	w, first, _ := startSchedule(t, 3, noDefect)
+	pauseLeader := func(period, pause time.Duration) func(*host, time.Duration) {
+		slow := w.findLeader()
+		return func(_ *host, elapsed time.Duration) { slow.pausePeriodically(elapsed, period, pause) }
+	}
+	for range 2 {
+		require.Equal(t, 1, w.runBusy(8*time.Second, pauseLeader(100*time.Millisecond, 50*time.Millisecond)))
+	}
+	require.NotSame(t, first, w.findLeader())
+	w.runFor(time.Minute)
+	require.Zero(t, w.runBusy(20*time.Second, pauseLeader(50*time.Millisecond, 25*time.Millisecond)))
+	require.Equal(t, 1, w.runBusy(8*time.Second, pauseLeader(time.Second, 300*time.Millisecond)))
+	require.NoError(t, w.violation)
+}
