@@ -23,6 +23,10 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [load-generator](load-generator.md) | The benchmark's own CPU cost, and checks in bounded memory |
 | Ordering | [ordering-raft-log](ordering-raft-log.md) | The ledger as the Raft log, and elections |
 | | [ordering-batching](ordering-batching.md) | When the leader closes a batch |
+| | [admission](admission.md) | Slowing the party that replay cannot keep up with |
+| | [leader-choice](leader-choice.md) | Handing over to a faster log node |
+| | [follower-checkpoints](follower-checkpoints.md) | One hop fewer, and the leader's packets |
+| | [commit-stages](commit-stages.md) | Measuring links without synchronized clocks |
 | | [commit-latency](commit-latency.md) | Where an isolated commit spends its time |
 | | [log-fan-out](log-fan-out.md) | Sending the ledger to forty parties |
 | | [ordering-restart-rule](ordering-restart-rule.md) | Restarting a log node whose disk may be old |

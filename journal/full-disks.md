@@ -29,3 +29,11 @@ The first version refused writes for 11 to 19 s at a time on a disk of 16 MiB, a
 With a sync point before each pass at the critical level, the refusals last 0.1 s. The files also had to shrink with the disk, because the default ledger segment is a third of 200 MB.
 
 The conflict window bounds all this. It keeps the versions of the last million writes, so at 900 B per row a replica node needs about 1 GB however few rows are live. The run above ended with 24 MiB free.
+
+## Log nodes
+
+Log nodes store the same bytes, so equal disks fill together. Stopping each at its own threshold would leave the leader with batches that no majority can store, and then without heartbeats. So a full node
+only announces it, the leader stops taking transactions, and a follower stops storing a quarter of the margin later. Empty submissions still pass, because an origin needs one to learn that a refused one is lost.
+
+With one log node on a tmpfs of 300 MB and 1,000 commits of 30 KB per second, 2eb96b3 exited and its replica node became stale. Now the replica node stayed fresh and gave 1637,
+and commits resumed within a second of deleting a file.
