@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
@@ -90,4 +92,40 @@ func TestScanWaitsOnlyForBatchesThatWroteInItsRange(t *testing.T) {
 		}
 	}
 	require.Greater(t, overtakingCount, 300)
+}
+
+// BenchmarkPipelinedScans reports the time per batch of 300 inserts and 20 short scans, which are committed on another goroutine.
+func BenchmarkPipelinedScans(b *testing.B) {
+	const writesPerBatch, writesPerScan = 300, 15
+	store := statetest.OpenWithOptions(b, state.Options{Directory: b.TempDir()})
+	createTable(b, store)
+	schema, sealed := store.Snapshot().Catalog().GetSchema(testTableID), make(chan *state.Writer, 1)
+	var committer errgroup.Group
+	committer.Go(func() (err error) {
+		for writer := range sealed {
+			_, commitErr := writer.Commit(nil)
+			err = cmp.Or(err, commitErr)
+		}
+		return err
+	})
+	for rowID := 0; b.Loop(); {
+		writer, err := store.Begin()
+		require.NoError(b, err)
+		for range writesPerBatch {
+			if rowID++; rowID%writesPerScan == 0 {
+				prefix := encodeCategory(schema, rowID-10*writesPerBatch)
+				rows := writer.Scan(testTableID, schema, state.Range{Index: 1, Lower: prefix, Upper: table.AppendPrefixEnd(bytes.Clone(prefix))})
+				for rows.Next() {
+				}
+				rows.Close()
+			}
+			if _, err := writer.Put(testTableID, schema, statetest.NewWrite(schema, rowID, rowID, nil)); err != nil {
+				b.Fatal(err)
+			}
+		}
+		writer.Seal()
+		sealed <- writer
+	}
+	close(sealed)
+	require.NoError(b, committer.Wait())
 }

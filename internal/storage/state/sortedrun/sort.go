@@ -1,7 +1,6 @@
 package sortedrun
 
 import (
-	"bytes"
 	"encoding/binary"
 	"iter"
 	"math/bits"
@@ -76,11 +75,6 @@ func decodeRecord(record []byte) (key []byte, version uint64) {
 	return record[recordHeaderBytes:][:binary.LittleEndian.Uint32(record[8:])], binary.LittleEndian.Uint64(record)
 }
 
-func (sorter *Sorter) getKeySuffix(item sortItem, depth int) []byte {
-	key, _ := decodeRecord(sorter.getRecord(item))
-	return key[depth:]
-}
-
 func loadWord(suffix []byte) uint64 {
 	paddingMask := ^uint64(0) >> (8 * min(len(suffix), wordKeyBytes))
 	return binary.BigEndian.Uint64(suffix[:8])&^paddingMask | uint64(min(len(suffix), wordKeyBytes+1))
@@ -112,10 +106,11 @@ func (sorter *Sorter) sortItems(items []sortItem, depth int) {
 func (sorter *Sorter) reloadWords(items []sortItem, depth int) {
 	for group := range slices.Chunk(items, cpucache.GroupLength) {
 		for _, item := range group {
-			cpucache.PrefetchBytes(sorter.getRecord(item)[:recordHeaderBytes+depth+chunkPaddingBytes])
+			cpucache.PrefetchBytes(sorter.getRecord(item)[:recordHeaderBytes+min(depth, cpucache.LineBytes)+chunkPaddingBytes])
 		}
 		for index := range group {
-			group[index].word = loadWord(sorter.getKeySuffix(group[index], depth))
+			key, _ := decodeRecord(sorter.getRecord(group[index]))
+			group[index].word = loadWord(key[depth:])
 		}
 	}
 }
@@ -147,12 +142,18 @@ func (sorter *Sorter) distributeItems(items []sortItem, depth int, shift uint) {
 func (sorter *Sorter) sortByInsertion(items []sortItem, depth int) {
 	for next := 1; next < len(items); next++ {
 		inserted, index := items[next], next
-		for ; index > 0 && inserted.word <= items[index-1].word; index-- {
-			if inserted.word == items[index-1].word && bytes.Compare(sorter.getKeySuffix(inserted, depth), sorter.getKeySuffix(items[index-1], depth)) >= 0 {
-				break
-			}
+		for ; index > 0 && inserted.word < items[index-1].word; index-- {
 			items[index] = items[index-1]
 		}
 		items[index] = inserted
+	}
+	for start, end := 0, 1; start < len(items); start, end = end, end+1 {
+		for end < len(items) && items[end].word == items[start].word {
+			end++
+		}
+		if end-start > 1 && hasMoreBytes(items[start].word) {
+			sorter.reloadWords(items[start:end], depth+wordKeyBytes)
+			sorter.sortItems(items[start:end], depth+wordKeyBytes)
+		}
 	}
 }
