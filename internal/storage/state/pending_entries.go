@@ -15,8 +15,10 @@ import (
 const (
 	// trackedHeightCount is the number of batches after a scan that list their entries in its index.
 	trackedHeightCount = 1024
-	// A batch with more than maxPendingEntryCount entries in one index counts as changing all of it.
+	// Replay does not meter the lists, so these bound their cost. A scan beyond them waits.
+	maxTrackedIndexCount = 4
 	maxPendingEntryCount = 2048
+	maxPendingKeyBytes   = 128 << 10
 )
 
 // scannedIndex is an index that a Writer last scanned at height.
@@ -77,7 +79,7 @@ func (writer *Writer) addPendingEntries(batch *tableBatch, schema *table.Schema,
 func (pending *pendingEntries) addEntry(listed *pendingIndex, schema *table.Schema, key, row []byte) (isListed bool) {
 	start, index := len(pending.keyBytes), schema.GetIndex(listed.id)
 	switch {
-	case index == nil || len(listed.keys) == maxPendingEntryCount:
+	case index == nil || len(listed.keys) == maxPendingEntryCount || start > maxPendingKeyBytes:
 		return false
 	case listed.id == table.PrimaryIndex:
 		pending.keyBytes = append(pending.keyBytes, key...)
@@ -114,10 +116,11 @@ func (pending *pendingEntries) mayChangeRange(bounds *Range) bool {
 // isUnchangedSinceBase reports whether a scan of bounds returns the same rows in writer.base as with the uncommitted batches.
 func (writer *Writer) isUnchangedSinceBase(target *tableStore, schema *table.Schema, bounds *Range) bool {
 	number := slices.IndexFunc(target.scannedIndexes, func(scanned scannedIndex) bool { return scanned.id == bounds.Index })
-	if number < 0 {
-		number, target.scannedIndexes = len(target.scannedIndexes), append(target.scannedIndexes, scannedIndex{id: bounds.Index})
+	if number >= 0 {
+		target.scannedIndexes[number].height = writer.height
+	} else if len(target.scannedIndexes) < maxTrackedIndexCount {
+		target.scannedIndexes = append(target.scannedIndexes, scannedIndex{bounds.Index, writer.height})
 	}
-	target.scannedIndexes[number].height = writer.height
 	if bounds.Index != table.PrimaryIndex && schema != writer.base.catalog.GetSchema(target.id) {
 		return false
 	}

@@ -94,6 +94,33 @@ func TestScanWaitsOnlyForBatchesThatWroteInItsRange(t *testing.T) {
 	require.Greater(t, overtakingCount, 300)
 }
 
+func TestScanSeesWritesThatTheirBatchDoesNotList(t *testing.T) {
+	store := statetest.Open(t, vfs.NewMem())
+	createTable(t, store)
+	schema := store.Snapshot().Catalog().GetSchema(testTableID)
+	commitWrites(t, store, schema, statetest.NewWrite(schema, 0, 0, nil))
+	// The first batch precedes all scans, the second exceeds the limit of the list, and the last has another schema.
+	for number, batch := range []struct {
+		rowCount int
+		schema   *table.Schema
+	}{{1, schema}, {5000, schema}, {1, statetest.NewSchema(t, testTableID)}} {
+		writer, err := store.Begin()
+		require.NoError(t, err)
+		t.Cleanup(func() { writer.Abort(state.ErrClosed) })
+		lastID := 10_000*number + batch.rowCount
+		for id := lastID - batch.rowCount + 1; id <= lastID && err == nil; id++ {
+			_, err = writer.Put(testTableID, batch.schema, statetest.NewWrite(schema, id, id, nil))
+		}
+		require.NoError(t, err)
+		rows := writer.Scan(testTableID, schema, state.Range{Index: 1, Lower: encodeCategory(schema, lastID)})
+		isFound := rows.Next()
+		rows.Close()
+		require.True(t, isFound, "batch=%d", number)
+		_, err = writer.Commit(nil)
+		require.NoError(t, err)
+	}
+}
+
 // BenchmarkPipelinedScans reports the time per batch of 300 inserts and 20 short scans, which are committed on another goroutine.
 func BenchmarkPipelinedScans(b *testing.B) {
 	const writesPerBatch, writesPerScan = 300, 15

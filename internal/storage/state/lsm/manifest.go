@@ -16,7 +16,7 @@ import (
 )
 
 // The manifest names the content of the database, and is replaced atomically. It lists the files, each with its number,
-// length and checksum, and then the runs in order of space and age, each with its space, file number, offset and summary.
+// length and checksum, and then the runs, of which the older ones of a space come first, each with its space, file number, offset and summary.
 var manifestFormat = durable.Format{Name: "vinterdb index manifest", Version: 1}
 
 const (
@@ -28,21 +28,18 @@ const (
 
 func formatRunFileName(number uint64) string { return fmt.Sprintf("%06d%s", number, runFileSuffix) }
 
-func (listed *view) listSpaces() []Space {
-	return slices.SortedFunc(maps.Keys(listed.spaces), CompareSpaces)
-}
-
 func (listed *view) listFiles() []*runFile {
 	return slices.SortedFunc(maps.Keys(listed.usedBytes), func(left, right *runFile) int { return cmp.Compare(left.number, right.number) })
 }
 
 func (db *DB) writeManifest(written *view) error {
-	encoded := canon.AppendCount(nil, len(written.usedBytes))
+	const typicalBytesPerSpace = 128
+	encoded := canon.AppendCount(make([]byte, 0, typicalBytesPerSpace*len(written.spaces)), len(written.usedBytes))
 	for _, file := range written.listFiles() {
 		encoded = canon.AppendUint32(canon.AppendUvarint(canon.AppendUvarint(encoded, file.number), file.length), file.checksum)
 	}
-	for _, space := range written.listSpaces() {
-		for _, run := range written.spaces[space].runs {
+	for space, content := range written.spaces {
+		for _, run := range content.runs {
 			encoded = canon.AppendUvarint(canon.AppendUvarint(append(encoded, space[:]...), run.file.number), uint64(run.Offset))
 			encoded = sortedrun.AppendSummary(encoded, &run.Summary)
 		}

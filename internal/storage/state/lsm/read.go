@@ -128,12 +128,16 @@ func (db *DB) Get(space Space, key []byte) (version uint64, value []byte, found 
 }
 
 // ListSpaces returns the spaces in [first, end) that have entries, which may all be removed ones.
-func (db *DB) ListSpaces(first, end Space) ([]Space, error) {
+func (db *DB) ListSpaces(first, end Space) (spaces []Space, _ error) {
 	current := db.current.Load()
 	if current == nil {
 		return nil, ErrClosed
 	}
-	return slices.DeleteFunc(current.listSpaces(), func(space Space) bool {
-		return CompareSpaces(space, first) < 0 || CompareSpaces(space, end) >= 0
-	}), nil
+	for space := range current.spaces {
+		if CompareSpaces(space, first) >= 0 && CompareSpaces(space, end) < 0 {
+			spaces = append(spaces, space)
+		}
+	}
+	slices.SortFunc(spaces, CompareSpaces)
+	return spaces, nil
 }
