@@ -261,13 +261,20 @@ func (cache *catalogCache) getCatalog(snapshot *Snapshot) (*catalog.Catalog, err
 	const capacity = 8
 	key := snapshot.countCatalogVersions()
 	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if cached := cache.catalogs[key]; cached != nil {
+	cached := cache.catalogs[key]
+	cache.mutex.Unlock()
+	if cached != nil {
 		return cached, nil
 	}
+	// At a pruned height this waits for the verifier, so it must not hold the mutex.
 	loaded, err := snapshot.loadCatalog()
 	if err != nil {
 		return nil, fmt.Errorf("load catalog: height=%d: %w", snapshot.height, err)
+	}
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cached := cache.catalogs[key]; cached != nil {
+		return cached, nil
 	}
 	if len(cache.catalogs)%capacity == 0 {
 		cache.catalogs = map[uint64]*catalog.Catalog{}
