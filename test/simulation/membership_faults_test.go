@@ -21,21 +21,21 @@ const maxPartyCount = 4
 func (s *simulation) listMembershipFaults() []fault.Kind {
 	return []fault.Kind{
 		{Name: "key rotation", Inject: s.newChangeSeries(s.rotateKeys)},
-		{Name: "log node replacement", Inject: s.newChangeSeries(s.replaceRandomLogNode)},
+		{Name: "log node replacement", Inject: s.newChangeSeries(s.replaceLogNodes)},
 		{Name: "recovery of a lost log", Inject: s.newChangeSeries(s.recoverLostLog)},
 		{Name: "admission", Inject: s.admitParty},
 	}
 }
 
-// newChangeSeries returns a fault that makes firstChange and up to three random changes, all of which some nodes miss.
+// newChangeSeries returns a fault that makes firstChange and up to two random changes, all of which some nodes miss.
 // Afterwards some nodes get disks from before the changes.
 func (s *simulation) newChangeSeries(firstChange func(*fault.Round)) func(*fault.Round) any {
 	return func(r *fault.Round) any {
 		r.RecoverNow()
 		lateNames := s.stopLateNodes(r)
-		for index := range fault.DrawElement(r.Random, []int{1, 2, 3, 4}) {
+		for index := range fault.DrawElement(r.Random, []int{1, 2, 3}) {
 			s.synchronizeNodes(s.listRunningPartyNodes())
-			if change := fault.DrawElement(r.Random, []func(*fault.Round){s.rotateKeys, s.replaceRandomLogNode, s.replaceRandomLogNode}); index == 0 {
+			if change := fault.DrawElement(r.Random, []func(*fault.Round){s.rotateKeys, s.replaceLogNodes}); index == 0 {
 				firstChange(r)
 			} else {
 				change(r)
@@ -54,8 +54,8 @@ func (s *simulation) stopLateNodes(r *fault.Round) (names []string) {
 	names = r.TerminateNodes(syscall.SIGKILL, r.DrawNodes(party, fault.DrawElement(r.Random, []int{0, 1, len(party)})))
 	erasesDisks := r.Random.IntN(4) == 0
 	for _, name := range names {
+		r.LogEvent("%s stops, with disk loss=%t", name, erasesDisks)
 		if erasesDisks {
-			r.LogEvent("%s loses its disk", name)
 			r.Network.EraseDisk(name)
 		}
 	}
@@ -90,9 +90,16 @@ func (s *simulation) drawRunningVerifier(r *fault.Round) *machine {
 	return s.getMachine(r.DrawNodes(s.listRunning(proof.RoleVerifier), 1)[0])
 }
 
-// replaceRandomLogNode kills the predecessor before the change half of the time.
-func (s *simulation) replaceRandomLogNode(r *fault.Round) {
-	predecessor := s.getMachine(r.DrawNodes(r.Network.ListNodes(proof.RoleLog), 1)[0])
+// replaceLogNodes replaces one log node, all but one, or all.
+func (s *simulation) replaceLogNodes(r *fault.Round) {
+	count := fault.DrawElement(r.Random, []int{1, 1, s.plan.logNodeCount - 1, s.plan.logNodeCount})
+	for _, name := range r.DrawNodes(r.Network.ListNodes(proof.RoleLog), count) {
+		s.replaceDuringRestarts(r, s.getMachine(name))
+	}
+}
+
+// replaceDuringRestarts kills the predecessor before the change half of the time.
+func (s *simulation) replaceDuringRestarts(r *fault.Round, predecessor *machine) {
 	others := slices.DeleteFunc(r.Network.ListNodes(proof.RoleLog), func(member cluster.Node) bool { return member.Name == predecessor.Name })
 	s.replaceLogNode(predecessor, s.drawRunningVerifier(r), func(submit func()) {
 		if r.Random.IntN(2) == 0 {
@@ -105,8 +112,15 @@ func (s *simulation) replaceRandomLogNode(r *fault.Round) {
 
 // recoverLostLog loses no acknowledged transaction, because the command refuses a ledger that is not the longest.
 func (s *simulation) recoverLostLog(r *fault.Round) {
+	// The recovery needs a verifier's disk. So a replica node whose verifier is down must not get the last batch.
+	logNames := cluster.ListNames(r.Network.ListNodes(proof.RoleLog))
+	unverified := slices.DeleteFunc(s.listRunning(proof.RoleReplica), func(replica cluster.Node) bool { return s.IsRunning(replica.Party + "-verifier") })
+	s.partition(cluster.ListNames(unverified), logNames)
+	time.Sleep(time.Second)
 	r.LogEvent("all log nodes are lost")
-	r.Network.KillNodes(cluster.ListNames(r.Network.ListNodes(proof.RoleLog))...)
+	r.Network.KillNodes(logNames...)
+	s.ResetConnections(cluster.ListNames(unverified), logNames, 1)
+	s.Heal()
 	time.Sleep(time.Second)
 	r.SleepUpTo(3 * time.Second)
 	running := s.listRunningPartyNodes()

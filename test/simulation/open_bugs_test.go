@@ -13,25 +13,13 @@ import (
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/tool/governance"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/test/fault"
 )
 
 // observationTime lets the nodes of a scenario reach their final branch.
 const observationTime = 15 * time.Second
 
-// runOpenBug runs a scenario on three parties without clients. The seed selects the latency and the numbers of other nodes.
 func runOpenBug(t *testing.T, journalPath string, findViolation func(*simulation) error) {
-	if *seedDirectory == "" {
-		t.Parallel()
-		runSeedProcess(t, t.Name(), *firstSeed, fault.NewStatistics())
-		return
-	}
-	planned := drawPlan(*firstSeed)
-	planned.partyCount, planned.workload = 3, fault.Workload{}
-	runSeed(t, planned, func(s *simulation) {
-		s.synchronizeNodes(s.listRunningPartyNodes())
-		bugtest.ExpectFailure(s.t, journalPath, findViolation(s))
-	})
+	runScenario(t, func(s *simulation) { bugtest.ExpectFailure(s.t, journalPath, findViolation(s)) })
 }
 
 func (s *simulation) listPartyNodes(parties ...string) (nodes []cluster.Node) {

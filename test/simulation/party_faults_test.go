@@ -38,7 +38,11 @@ func (s *simulation) listDishonestPartyFaults() []fault.Kind {
 
 // forgeCountersignature requires evidence against exactly that verifier, which then starts again with an empty disk.
 func (s *simulation) forgeCountersignature(r *fault.Round) any {
-	const minPartyCount = 3 // The honest verifiers must form a quorum.
+	const minPartyCount = 3   // The honest verifiers must form a quorum.
+	if s.hasAccusedVerifier { // Nodes need only one proof against a verifier.
+		return nil
+	}
+	s.hasAccusedVerifier = true
 	if len(r.Network.ListParties()) < minPartyCount {
 		s.admitParty(r)
 	}

@@ -113,12 +113,13 @@ func runSeedProcess(t *testing.T, testName string, seed uint64, totals *fault.St
 type simulation struct {
 	*fault.Session
 	*network
-	lastMarkerID int64
+	lastMarkerID       int64
+	hasAccusedVerifier bool
 }
 
-// runSeed starts the network and calls runScenario. synctest fails the test if a
+// runSeed starts the network and calls runSchedule. synctest fails the test if a
 // goroutine of any node is left after that.
-func runSeed(t *testing.T, planned plan, runScenario func(*simulation)) {
+func runSeed(t *testing.T, planned plan, runSchedule func(*simulation)) {
 	statistics := fault.NewStatistics()
 	t.Log(planned)
 	cryptotest.SetGlobalRandom(t, planned.seed)
@@ -133,7 +134,7 @@ func runSeed(t *testing.T, planned plan, runScenario func(*simulation)) {
 		s := &simulation{Session: fault.NewSession(t, n, planned.workload, statistics), network: n}
 		_, err := s.Network.Dial("party1-replica1").Exec("CREATE TABLE markers (id BIGINT PRIMARY KEY, repetitions BIGINT NOT NULL)")
 		require.NoError(t, err)
-		runScenario(s)
+		runSchedule(s)
 		statistics.AddCount("virtual seconds", int(s.GetElapsed().Seconds()))
 	})
 	content, err := json.Marshal(statistics)

@@ -57,20 +57,23 @@ func collectGarbageWhileIdle(ctx context.Context) {
 
 // watchTicks runs on the real clock.
 func (w *watchdog) watchTicks(ctx context.Context) {
+	wasDeadlock := false
 	lastCount, lastTickTime := w.tickCount.Load(), time.Now()
 	for notify.Sleep(ctx, inspectionInterval) == nil {
 		if count := w.tickCount.Load(); count != lastCount {
-			lastCount, lastTickTime = count, time.Now()
+			lastCount, lastTickTime, wasDeadlock = count, time.Now(), false
 			continue
 		}
 		buffer := make([]byte, maxDumpSize)
 		dump := string(buffer[:runtime.Stack(buffer, true)])
-		if report, isDeadlock := describeStoppedClock(dump); isDeadlock || time.Since(lastTickTime) > maxTickDuration {
+		report, isDeadlock := describeStoppedClock(dump)
+		if isDeadlock && wasDeadlock || time.Since(lastTickTime) > maxTickDuration {
 			path := filepath.Join(w.outputDirectory, "goroutines.txt")
 			fmt.Printf("virtual time has stopped after %v; all goroutines are in %s (error: %v)\n\n%s\n",
 				time.Duration(lastCount)*virtualTickInterval, path, os.WriteFile(path, []byte(dump), 0o600), report)
 			os.Exit(hangExitCode)
 		}
+		wasDeadlock = isDeadlock
 	}
 }
 
@@ -80,7 +83,8 @@ func describeStoppedClock(dump string) (report string, isDeadlock bool) {
 	for goroutine := range strings.SplitSeq(dump, "\n\n") {
 		if header, _, _ := strings.Cut(goroutine, "\n"); strings.Contains(header, "(durable)") {
 			durable = append(durable, goroutine)
-		} else if strings.Contains(header, "synctest bubble") {
+		} else if strings.Contains(header, "synctest bubble") || strings.Contains(goroutine, "vinterdb/internal/") {
+			// A goroutine leaves its bubble while it starts or assists a garbage collection, and may hold a mutex meanwhile.
 			blocking = append(blocking, goroutine)
 		}
 	}

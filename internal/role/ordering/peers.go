@@ -43,6 +43,8 @@ type peerLinks struct {
 	endpoint *transport.Endpoint
 	trace    *committrace.Trace
 	group    logclient.PeerGroup
+	// peers is the last argument of SetPeers. logNode.mutex guards it.
+	peers []proof.Node
 	// connected maps the NodeID of each connected peer to its *peerLink.
 	connected sync.Map
 }
@@ -89,6 +91,7 @@ func (service *logNode) runSuccessorSurveys(ctx context.Context) error {
 
 func (service *logNode) SetPeers(peers []proof.Node) {
 	links := service.links
+	links.peers = peers
 	links.endpoint.SetExtraPeers(peers)
 	links.group.Update(links.ctx, peers, func(ctx context.Context, peer proof.Node) {
 		links.endpoint.Maintain(ctx, peer, peerService, links.runLink)

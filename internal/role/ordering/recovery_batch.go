@@ -82,17 +82,19 @@ func (service *logNode) runAgreement(ctx context.Context) error {
 }
 
 func (service *logNode) selectRecoveryChange(ctx context.Context, own proof.AppliedChange) (selected *proof.ConfigChange, awaitedNames []string) {
-	var voters []proof.Node
-	service.update(func(core *consensus.Node) { voters = core.ListQueriedVoters() })
+	var voters, peers []proof.Node
+	service.update(func(core *consensus.Node) { voters, peers = core.ListQueriedVoters(), service.links.peers })
 	selected = own.Change
-	for _, voter := range voters {
-		change, isFinal, err := service.fetchRecoveryChange(ctx, voter, own)
+	// The other peers are successors of the voters, which may all be gone.
+	for _, peer := range append(slices.DeleteFunc(slices.Clone(peers), func(peer proof.Node) bool { return slices.Contains(voters, peer) }), voters...) {
+		change, isFinal, err := service.fetchRecoveryChange(ctx, peer, own)
 		switch {
-		case err != nil:
-			service.runtime.Logger.Debug("fetch the recovery batch", "peer", voter.Name, "error", err)
-			awaitedNames = append(awaitedNames, voter.Name)
-		case isFinal:
+		case isFinal && err == nil:
 			return change, nil
+		case !slices.Contains(voters, peer):
+		case err != nil:
+			service.runtime.Logger.Debug("fetch the recovery batch", "peer", peer.Name, "error", err)
+			awaitedNames = append(awaitedNames, peer.Name)
 		case change.Hash().String() < selected.Hash().String():
 			selected = change
 		}
