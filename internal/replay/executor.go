@@ -23,6 +23,7 @@ type executor struct {
 	sequences     sequenceCache
 	gaps          indexGaps
 	prefixRows    prefixRowCache
+	insertPlans   *insertPlans
 	checks        checkCache
 	workerCount   int
 	jobs          jobIndex

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/policy"
@@ -72,6 +73,9 @@ func (executor *executor) checkFinalWrite(write *checkedWrite) error {
 	if err != nil {
 		return err
 	}
+	if write.kind == policy.InsertCheck && !executor.isSpeculative() {
+		executor.insertPlans.putPlan(write.schema.ID, plan)
+	}
 	inputs, err := executor.decodePolicyInputs(write.schema, write.oldRow, write.newRow, plan.Columns)
 	if err != nil {
 		return err
@@ -118,6 +122,19 @@ func (executor *executor) addToTotals(plan *policy.Plan, change *rowChange) erro
 		}
 	}
 	return err
+}
+
+const insertPlanCount = 64
+
+// insertPlans passes the plans of recent insert checks from the executor to prefetching. Tables can share an element.
+type insertPlans [insertPlanCount]atomic.Pointer[policy.Plan]
+
+func (plans *insertPlans) getPlan(id table.ID) *policy.Plan { return plans[id%insertPlanCount].Load() }
+
+func (plans *insertPlans) putPlan(id table.ID, plan *policy.Plan) {
+	if plans.getPlan(id) != plan {
+		plans[id%insertPlanCount].Store(plan)
+	}
 }
 
 // tablePlans are the plans of one schema's checks. They are valid in each catalog that has the same sources.

@@ -23,12 +23,14 @@ type PartyWait struct {
 type rowRequester struct {
 	catalog    *catalog.Catalog
 	prefetcher *state.Prefetcher
+	plans      *insertPlans
+	keyBuffer  []byte
 }
 
 // prefetchRows continues in the background if it must wait for the disk.
 func (replayer *Replayer) prefetchRows(prepared *Prepared) {
 	prepared.prefetcher = replayer.store.NewPrefetcher()
-	requester := rowRequester{catalog: prepared.assumedCatalog, prefetcher: prepared.prefetcher}
+	requester := rowRequester{catalog: prepared.assumedCatalog, prefetcher: prepared.prefetcher, plans: replayer.executor.insertPlans}
 	oldestSnapshot := proof.Height(replayer.oldestSnapshot.Load())
 	for i := range prepared.submissions {
 		submission := &prepared.submissions[i]
@@ -118,6 +120,7 @@ func (requester *rowRequester) requestRows(body *preparedBody, isOld bool) {
 			}
 		}
 		derivedRows = derivedRows[len(body.Tables[i].Writes):]
+		requester.requestRuleLookups(&body.Tables[i])
 	}
 	for i := range body.Tables {
 		access := &body.Tables[i]
@@ -141,6 +144,20 @@ func (requester *rowRequester) requestParents(derived *derivedRow, primaryKey []
 				value, _, _ = table.SplitKey(primaryKey, prefix.columnCount) // The key is valid.
 			}
 			requester.requestRow(key.ParentTable, value, 0)
+		}
+	}
+}
+
+// requestRuleLookups takes the rows that the insert check looks up by a primary key in the new row.
+func (requester *rowRequester) requestRuleLookups(access *txbody.TableAccess) {
+	plan := requester.plans.getPlan(access.ID)
+	if plan == nil {
+		return
+	}
+	schema := requester.catalog.GetSchema(access.ID)
+	for i := range access.Writes {
+		if write := &access.Writes[i]; schema != nil && !write.Kind.HasKey() && write.Key != nil { // Prepare has validated the row.
+			plan.PredictLookups(schema, write.Row, &requester.keyBuffer, func(id table.ID, key []byte) { requester.requestRow(id, key, 0) })
 		}
 	}
 }

@@ -90,9 +90,10 @@ func New(store *state.Store, genesis *proof.Genesis, options Options) (*Replayer
 		decoderPool:     sync.Pool{New: func() any { return new(bodyDecoder) }},
 		executor: executor{
 			store: store, speculator: speculator, window: window, workerCount: options.WorkerCount, budgets: map[proof.PartyID]catalog.WorkBudget{},
-			sequences:  sequenceCache{groups: map[uint64]*cachedSequenceGroup{}},
-			gaps:       indexGaps{minScanTime: cmp.Or(options.MinGapScanTime, defaultMinGapScanTime)},
-			prefixRows: prefixRowCache{maxBytes: cmp.Or(options.MaxPrefixRowBytes, defaultMaxPrefixRowBytes)},
+			sequences:   sequenceCache{groups: map[uint64]*cachedSequenceGroup{}},
+			gaps:        indexGaps{minScanTime: cmp.Or(options.MinGapScanTime, defaultMinGapScanTime)},
+			prefixRows:  prefixRowCache{maxBytes: cmp.Or(options.MaxPrefixRowBytes, defaultMaxPrefixRowBytes)},
+			insertPlans: new(insertPlans),
 		},
 	}, nil
 }

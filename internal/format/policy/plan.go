@@ -20,6 +20,8 @@ type Plan struct {
 
 	schema  *table.Schema
 	queries []query
+	// predictable are the queries of PredictLookups.
+	predictable []*query
 }
 
 // Access describes the rows that a subquery visits: those with given values in the leading columns of an index.
@@ -97,6 +99,9 @@ func (check *Check) BuildPlan(schema *table.Schema, findSource SourceFinder) (*P
 			return nil, &PlanError{check.Kind, source, reason}
 		}
 		plan.Size += MeasureSource(read)
+		if len(plan.predictable) < maxPredictedLookups && plan.isPredictable(&plan.queries[position]) {
+			plan.predictable = append(plan.predictable, &plan.queries[position])
+		}
 	}
 	return plan, nil
 }

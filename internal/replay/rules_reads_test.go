@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -80,4 +81,20 @@ func runPrefixWorkload(t *testing.T, maxBytes int) (roots []proof.Hash) {
 	}
 	require.Greater(t, commitCount, 500)
 	return roots
+}
+
+func TestInsertCheckPredictsItsLookupsByPrimaryKey(t *testing.T) {
+	t.Parallel()
+	ledger := replaytest.New(t, replaytest.Options{})
+	items, bookings := createBookings(t, ledger, 10)
+	check, err := policy.DecodeCheck(bookings, policy.InsertCheck, format.Rules{})
+	require.NoError(t, err)
+	plan, err := check.BuildPlan(bookings, ledger.Store.Snapshot().Catalog().FindSchema)
+	require.NoError(t, err)
+	actual := map[table.ID]string{}
+	for _, schema := range []*table.Schema{bookings, items} {
+		row := replaytest.NewInsert(bookings, newIntegers(1, int64(schema.ID), 3)...).Row
+		plan.PredictLookups(schema, row, new([]byte), func(id table.ID, key []byte) { actual[id] += string(key) })
+	}
+	require.Equal(t, map[table.ID]string{items.ID: string(encodeID(int64(bookings.ID)))}, actual)
 }
