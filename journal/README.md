@@ -63,6 +63,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [archive](archive.md) | Sealing history into untrusted storage |
 | | [damaged-nodes](damaged-nodes.md) | A wrong state that is consistent in itself |
 | | [large-state](large-state.md) | Measuring 200 million rows, and memory at 2 billion |
+| | [replay-preparation](replay-preparation.md) | Deriving keys once, fewer allocations, and the loader of large states |
 | | [cold-reads](cold-reads.md) | Prefetching and speculation against serial disk reads |
 | | [cold-state](cold-state.md) | Witnesses, frames and index runs for state in an object store |
 | | [change-feed](change-feed.md) | The cost of a feed event |
