@@ -14,7 +14,7 @@ import (
 
 const (
 	// A smaller batch means little traffic, and compressing it would only add latency.
-	minCompressedBatchBytes = 16 << 10
+	minCompressedBatchBytes = 4 << 10
 	// maxCompressedBatchBytes bounds what a frameCompressedBatch can make a subscriber allocate.
 	maxCompressedBatchBytes = 8 << 20
 	// The cache covers seconds of traffic. Streams behind it each compress for themselves, and many of them
