@@ -94,7 +94,8 @@ func BenchmarkPause(b *testing.B) {
 	}
 }
 
-// BenchmarkOutage cuts 13 of 40 parties off for 25 s, while another commits 2,000 transactions per second.
+// BenchmarkOutage cuts 13 of 40 parties off for 25 s, while another inserts 2,000 rows per second. It uses few
+// transactions, so that one machine can run the 85 nodes.
 func BenchmarkOutage(b *testing.B) {
 	const firstCutParty, partyCount, outageDuration = 28, 40, 25 * time.Second
 	options := cluster.Options{Topology: cluster.Topology{PartyCount: partyCount, ReplicaCount: 1, LogNodeCount: 5}, RoundTrip: roundTrip, PartyLinks: map[string]cluster.Link{}}
@@ -102,12 +103,12 @@ func BenchmarkOutage(b *testing.B) {
 		options.PartyLinks[fmt.Sprint("party", party)] = cluster.Link{}
 	}
 	network := startNetwork(b, options)
-	network.startLoad("party1-replica1", 2000, 400)
+	network.startBulkLoad("party1-replica1", 20, 100, 200)
 	var observers []*load
 	for party := range options.PartyLinks {
-		observers = append(observers, network.startLoad(party+"-replica1", 5, 1))
+		observers = append(observers, network.startLoad(party+"-replica1", 2, 1))
 	}
-	unaffected := network.startLoad("party2-replica1", 100, 1)
+	unaffected := network.startLoad("party2-replica1", 20, 1)
 	time.Sleep(warmUpDuration)
 	setLinks := func(link cluster.Link) time.Time {
 		for party := range options.PartyLinks {

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -59,7 +60,19 @@ type load struct {
 }
 
 func (network *network) startLoad(nodeName string, rate, rowBytes int) *load {
-	db, statement := network.OpenDB(nodeName), fmt.Sprintf("INSERT INTO notes VALUES (%%d, RANDOM_BYTES(%d))", rowBytes)
+	return network.startBulkLoad(nodeName, rate, 1, rowBytes)
+}
+
+// startBulkLoad commits rate transactions per second, each of rowCount rows.
+func (network *network) startBulkLoad(nodeName string, rate, rowCount, rowBytes int) *load {
+	buildStatement := func() string {
+		rows := make([]string, rowCount)
+		for index := range rows {
+			rows[index] = fmt.Sprintf("(%d, RANDOM_BYTES(%d))", network.lastID.Add(1), rowBytes)
+		}
+		return "INSERT INTO notes VALUES " + strings.Join(rows, ", ")
+	}
+	db := network.OpenDB(nodeName)
 	db.SetMaxOpenConns(max(20, rate/4))
 	db.SetMaxIdleConns(max(20, rate/4))
 	ctx, stop := context.WithCancel(network.b.Context())
@@ -72,7 +85,7 @@ func (network *network) startLoad(nodeName string, rate, rowBytes int) *load {
 			started.running.Go(func() {
 				commitContext, cancel := context.WithTimeout(network.b.Context(), commitTimeout)
 				defer cancel()
-				_, err := db.ExecContext(commitContext, fmt.Sprintf(statement, network.lastID.Add(1)))
+				_, err := db.ExecContext(commitContext, buildStatement())
 				started.mutex.Lock()
 				defer started.mutex.Unlock()
 				started.commits = append(started.commits, commit{start, time.Since(start), err != nil})
