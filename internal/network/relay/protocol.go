@@ -131,14 +131,15 @@ func decodeRangeRequest(payload []byte) (rangeRequest, error) {
 
 func appendProgress(buffer []byte, progress fetcher.Progress) []byte {
 	buffer = canon.AppendUvarint(canon.AppendUvarint(buffer, progress.Height), progress.Claim)
-	return canon.AppendBool(canon.AppendUvarint(buffer, progress.ReceivedBytes), progress.IsOverloaded)
+	return canon.AppendVarint(canon.AppendBool(canon.AppendUvarint(buffer, progress.ReceivedBytes), progress.IsOverloaded), progress.TimerLateness)
 }
 
 func readProgress(reader *canon.Reader) fetcher.Progress {
 	progress := fetcher.Progress{Height: proof.Height(reader.ReadUvarint()), Claim: reader.ReadUvarint(), ReceivedBytes: reader.ReadUvarint(), IsOverloaded: reader.ReadBool()}
-	// Adding to either must not overflow.
-	if progress.Height > math.MaxInt64 || progress.Claim > math.MaxInt64 {
-		reader.Failf("progress with height=%d and claim=%d", progress.Height, progress.Claim)
+	progress.TimerLateness = time.Duration(reader.ReadVarint())
+	// Arithmetic on these must not overflow.
+	if progress.Height > math.MaxInt64 || progress.Claim > math.MaxInt64 || progress.TimerLateness < 0 || progress.TimerLateness > time.Hour {
+		reader.Failf("progress with height=%d, claim=%d and timer lateness=%v", progress.Height, progress.Claim, progress.TimerLateness)
 	}
 	return progress
 }

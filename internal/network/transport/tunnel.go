@@ -124,6 +124,10 @@ func (endpoint *Endpoint) dialLogNode(ctx context.Context, target proof.Node, se
 			conn.Close()
 		}
 	} else if conn != nil {
+		if _, isTunneled := conn.socket.(tunnelSocket); !isTunneled {
+			endpoint.tunnelStates.Delete(target.ID)
+			return conn, nil
+		}
 		endpoint.logger.Info("connected to a log node through another one", "peer", target.Name, "service", service)
 		go endpoint.closeWhenReachable(conn, service)
 		return conn, nil
@@ -132,7 +136,8 @@ func (endpoint *Endpoint) dialLogNode(ctx context.Context, target proof.Node, se
 }
 
 // tryTunnel returns nil if no attempt is due or the attempt fails. It dials through all intermediaries at once, because
-// each one behind a silent link takes a whole timeout.
+// each one behind a silent link takes a whole timeout. A new direct dial competes with them: after an outage of all links,
+// the earlier one waits for a retransmission.
 func (endpoint *Endpoint) tryTunnel(ctx context.Context, target proof.Node, service string) *Conn {
 	stored, _ := endpoint.tunnelStates.Load(target.ID)
 	state, _ := stored.(tunnelState)
@@ -144,7 +149,7 @@ func (endpoint *Endpoint) tryTunnel(ctx context.Context, target proof.Node, serv
 	defer cancel()
 	var first atomic.Pointer[Conn]
 	var dials sync.WaitGroup
-	for _, intermediary := range intermediaries {
+	for _, intermediary := range append(intermediaries, target) {
 		dials.Go(func() {
 			switch conn, err := endpoint.dialThrough(ctx, intermediary, target, service); {
 			case err != nil:
@@ -164,6 +169,9 @@ func (endpoint *Endpoint) tryTunnel(ctx context.Context, target proof.Node, serv
 }
 
 func (endpoint *Endpoint) dialThrough(ctx context.Context, intermediary, target proof.Node, service string) (*Conn, error) {
+	if intermediary == target {
+		return endpoint.dialDirectly(ctx, target, service, dialMember)
+	}
 	outer, err := endpoint.dialDirectly(ctx, intermediary, tunnelService, dialMember)
 	if err == nil {
 		err = outer.Send(tunnelFrame, canon.AppendUvarint(nil, target.ID))

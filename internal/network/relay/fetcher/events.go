@@ -39,6 +39,8 @@ type Progress struct {
 	// ReceivedBytes counts what it has received from outside its party, which shows progress within a large batch.
 	ReceivedBytes uint64
 	IsOverloaded  bool
+	// TimerLateness is the mean delay with which the node's timers fire, which shows how long it waits for a core.
+	TimerLateness time.Duration
 }
 
 // Event is an input of Step. One that names an unknown source is ignored.
@@ -229,6 +231,7 @@ func (event RangeRefused) apply(m *Machine) {
 }
 
 func (event LocalChange) apply(m *Machine) {
+	m.recordArrival(event.LedgerHeight)
 	m.ledger.setHeight(event.LedgerHeight, m.now)
 	m.isOverloaded = event.IsOverloaded
 	for _, source := range m.sources {

@@ -69,6 +69,8 @@ type Machine struct {
 	pull          pullState
 	// linkQueueDelay is the last queueDelay of a source outside the party.
 	linkQueueDelay  time.Duration
+	arrivals        [arrivalCount]announcement // indexed by height
+	timers          timerSampler
 	hedge           hedgeState
 	logLinksEndTime instant
 
@@ -89,6 +91,7 @@ func New(now time.Time, ledgerHeight proof.Height) *Machine {
 
 // Step applies events, of which there are none when the deadline has passed. The result is valid until the next call.
 func (m *Machine) Step(now time.Time, events ...Event) []Action {
+	m.timers.recordStep(now)
 	m.advanceClock(now, slices.Contains(events, Event(Blocked{})))
 	m.actions, m.deadline = m.actions[:0], m.now+maxIdleDuration
 	for _, event := range events {
@@ -102,6 +105,7 @@ func (m *Machine) Step(now time.Time, events ...Event) []Action {
 		m.updateRanges()
 	}
 	m.updateConnections()
+	m.timers.scheduleSample(now, m.now-m.ledger.growthTime < lagPeriod && !m.self.IsVerifier)
 	return m.actions
 }
 
@@ -109,7 +113,13 @@ func (m *Machine) Step(now time.Time, events ...Event) []Action {
 func (m *Machine) State() State { return m.state }
 
 // Deadline returns the time at which Step is due without an event.
-func (m *Machine) Deadline() time.Time { return m.origin.Add(m.deadline) }
+func (m *Machine) Deadline() time.Time {
+	deadline := m.origin.Add(m.deadline)
+	if sampleTime := m.timers.sampleTime; !sampleTime.IsZero() && sampleTime.Before(deadline) {
+		return sampleTime
+	}
+	return deadline
+}
 
 // FindMainSource returns the source of the node's stream or, while it pulls, that of its lowest range.
 func (m *Machine) FindMainSource() (_ SourceID, found bool) {
@@ -164,11 +174,14 @@ func (m *Machine) enterState(state State) {
 // ledgerHeights is the ledger's height, and approximately what it was lateDelay ago.
 type ledgerHeights struct {
 	height, recentHeight, olderHeight proof.Height
-	recentTime                        instant
+	recentTime, growthTime            instant
 }
 
 func (ledger *ledgerHeights) setHeight(height proof.Height, now instant) {
 	ledger.getEarlierHeight(now)
+	if height > ledger.height {
+		ledger.growthTime = now
+	}
 	ledger.height = height
 }
 

@@ -318,3 +318,34 @@ func TestRemovedPeerIsUnlinked(t *testing.T) {
 	actual := machine.Step(now, PeersChanged{Peers: []Peer{{ID: 2, Kind: LogNode}, {ID: 3, Kind: LogNode}}})
 	require.ElementsMatch(t, []Action{{Kind: Unlink, Source: 1}, {Kind: Subscribe, Source: 2}, {Kind: Link, Source: 3}}, actual)
 }
+
+// stealTime pauses slow for bursts of about 12 ms that take a third of its time.
+func (s *simulation) stealTime(slow *host) func() {
+	return func() {
+		if s.random.IntN(map[bool]int{true: 12, false: 24}[slow.isPaused]) == 0 {
+			slow.isPaused = !slow.isPaused
+		}
+	}
+}
+
+func TestPartyAvoidsMachinesWithStealTime(t *testing.T) {
+	for name, selectHosts := range map[string]func(*simulation) []*host{
+		"source":              func(s *simulation) []*host { return s.logs[:1] },
+		"two sources":         func(s *simulation) []*host { return s.logs[:2] },
+		"fetcher":             func(s *simulation) []*host { return s.nodes[:1] },
+		"fetcher and standby": func(s *simulation) []*host { return s.nodes[:2] },
+		"standby":             func(s *simulation) []*host { return s.nodes[1:2] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startSimulation(t, nil)
+			var onTick []func()
+			for _, slow := range selectHosts(s) {
+				onTick = append(onTick, s.stealTime(slow))
+			}
+			s.run(15*time.Second, onTick...)
+			actual := s.measure(s.nodes[2], time.Minute, onTick...)
+			require.Less(t, actual.mean, s.roundTrip/2+3500*time.Microsecond)
+			require.Less(t, actual.copies, 1.05)
+		})
+	}
+}

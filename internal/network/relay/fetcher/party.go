@@ -28,15 +28,16 @@ const (
 type partyState struct {
 	claim uint64
 	// vacancyTime is since when no sibling has been a usable fetcher, or 0.
-	vacancyTime instant
-	rejections  backoff
+	vacancyTime   instant
+	rejections    backoff
+	rejectionTime instant
 	// confirmationTime is that of the last Confirmed.
 	confirmationTime instant
 }
 
 // GetProgress returns what the node reports to its siblings.
 func (m *Machine) GetProgress() Progress {
-	return Progress{m.ledger.height, m.party.claim, m.receivedBytes, m.isOverloaded}
+	return Progress{m.ledger.height, m.party.claim, m.receivedBytes, m.isOverloaded, m.timers.lateness}
 }
 
 // isFetching reports whether sibling takes batches from outside the party. One of the previous release makes no claim. It
@@ -57,7 +58,9 @@ func (m *Machine) isUsableFetcher(sibling *source) bool {
 func (m *Machine) countPredecessors() (count int) {
 	for _, sibling := range m.sources {
 		if sibling.Kind == Sibling && !sibling.isPreviousRelease && !m.isFetching(sibling) && m.isResponsive(sibling) && cmp.Or(
-			compareBools(sibling.status.IsOverloaded, m.isOverloaded), cmp.Compare(sibling.Rank, m.self.Rank)) < 0 {
+			compareBools(sibling.status.IsOverloaded, m.isOverloaded), compareBools(sibling.IsVerifier, m.self.IsVerifier),
+			compareBools(isLessDelayed(m.timers.lateness, sibling.status.TimerLateness), isLessDelayed(sibling.status.TimerLateness, m.timers.lateness)),
+			cmp.Compare(sibling.Rank, m.self.Rank)) < 0 {
 			count++
 		}
 	}
@@ -154,10 +157,15 @@ func (m *Machine) isTooSlow(fetcher *source) bool {
 	return status.lag.periodCount >= int(factor)*maxLagPeriodCount || m.hasPassed(progressTime+factor*stallTimeout+2*(m.getLogRoundTrip()+m.linkQueueDelay))
 }
 
-// isBetterFetcherThan reports whether this node is a current replica node, and fetcher is overloaded or a verifier.
+// isBetterFetcherThan reports whether this node is a healthy replica node that has what fetcher has, and fetcher is a
+// verifier, is overloaded, or waits much longer for a core.
 func (m *Machine) isBetterFetcherThan(fetcher *source) bool {
-	return (fetcher.status.IsOverloaded || fetcher.IsVerifier) && !m.self.IsVerifier && !m.isOverloaded &&
-		m.ledger.height >= fetcher.status.Height && m.hasPassed(m.party.rejections.endTime)
+	status := &fetcher.status
+	if m.self.IsVerifier || m.isOverloaded || m.ledger.height < status.Height {
+		return false
+	}
+	return fetcher.IsVerifier && m.hasPassed(m.party.rejectionTime+rejectionPeriod) || m.hasPassed(m.party.rejections.endTime) &&
+		(status.IsOverloaded || m.timers.isSettled() && isLessDelayed(m.timers.lateness, status.TimerLateness) && m.countPredecessors() == 0)
 }
 
 func (m *Machine) rejectFetcher(fetcher *source) {
@@ -166,5 +174,6 @@ func (m *Machine) rejectFetcher(fetcher *source) {
 	if fetcher.isPreviousRelease || !fetcher.status.isProbed && fetcher.status.Height > m.ledger.height {
 		m.recordFailure(fetcher)
 	}
+	m.party.rejectionTime = m.now
 	m.party.rejections.extend(m.now, rejectionPeriod, maxRejectionPeriod)
 }

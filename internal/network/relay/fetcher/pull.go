@@ -197,7 +197,7 @@ func (m *Machine) findRangeSource(afterHeight proof.Height) (best *source) {
 			continue
 		}
 		if best == nil || cmp.Or(
-			cmp.Compare(max(m.now, best.suspicion.endTime), max(m.now, next.suspicion.endTime)),
+			cmp.Compare(m.getSuspicion(best), m.getSuspicion(next)),
 			compareBools(next.Kind == Sibling, best.Kind == Sibling),
 			compareBools(next != leader, best != leader),
 			cmp.Compare(m.countBytesInFlight(best)*next.windowBytes, m.countBytesInFlight(next)*best.windowBytes)) > 0 {

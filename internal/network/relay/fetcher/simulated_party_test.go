@@ -428,7 +428,7 @@ func (s *simulation) runUntilCurrent(maxLag, timeout time.Duration) time.Duratio
 
 // measurement describes the batches that reached one node during a period.
 type measurement struct {
-	median, p99, max time.Duration
+	mean, median, p99, max time.Duration
 	// copies is the bytes across the link, divided by those that the node appended.
 	copies float64
 }
@@ -440,9 +440,13 @@ func (s *simulation) measure(node *host, duration time.Duration, onTick ...func(
 	require.NotEmpty(s.t, node.delays)
 	slices.Sort(node.delays)
 	count := len(node.delays)
-	result := measurement{
-		node.delays[count/2], node.delays[count*99/100], node.delays[count-1], float64(s.carriedBytes-startBytes) / float64(s.totalBytes[node.height]-s.totalBytes[startHeight]),
+	var sum time.Duration
+	for _, delay := range node.delays {
+		sum += delay
 	}
-	s.t.Logf("median=%v p99=%v max=%v copies=%.2f", result.median, result.p99, result.max, result.copies)
+	result := measurement{
+		sum / time.Duration(count), node.delays[count/2], node.delays[count*99/100], node.delays[count-1], float64(s.carriedBytes-startBytes) / float64(s.totalBytes[node.height]-s.totalBytes[startHeight]),
+	}
+	s.t.Logf("mean=%v median=%v p99=%v max=%v copies=%.2f", result.mean, result.median, result.p99, result.max, result.copies)
 	return result
 }

@@ -49,6 +49,7 @@ type sourceStatus struct {
 	term                      uint64
 	announcements             announcements
 	isWatched                 bool
+	lead                      leadEstimate
 
 	probeTime instant
 	// isProbed is set from a probe until its reply, and hasNewReply from that reply until the end of its Step.
@@ -80,6 +81,7 @@ func (m *Machine) recordReport(source *source, report Reported) {
 	if report.IsProbeReply && status.isProbed {
 		status.isProbed, status.hasNewReply = false, true
 	}
+	m.sampleEarlierArrival(source, report.Height)
 	if report.Height > m.ledger.height {
 		status.announcements.add(announcement{report.Height, m.now})
 	}
@@ -111,12 +113,23 @@ func (m *Machine) penalize(source *source) {
 	source.penalty.extend(m.now, minPenaltyDuration, maxPenaltyDuration)
 }
 
+// getSuspicion returns the length of source's present suspicion, or 0.
+func (m *Machine) getSuspicion(source *source) time.Duration {
+	if !m.isSuspect(source) {
+		return 0
+	}
+	return source.suspicion.duration
+}
+
 func (m *Machine) isSuspect(source *source) bool { return !m.hasPassed(source.suspicion.endTime) }
 
-// recordFailure also forgets what source has announced. Its next report announces that again.
+// recordFailure also forgets what source has announced. Its next report announces that again. A source whose reports have
+// stopped too is unreachable, and must be usable as soon as the outage ends.
 func (m *Machine) recordFailure(source *source) {
-	m.penalize(source)
-	source.suspicion.extend(m.now, minPenaltyDuration, maxPenaltyDuration)
+	if m.isResponsive(source) {
+		m.penalize(source)
+		source.suspicion.extend(m.now, minPenaltyDuration, maxPenaltyDuration)
+	}
 	source.status.announcements = nil
 }
 
@@ -185,7 +198,7 @@ func (m *Machine) findAnnouncementTime(height proof.Height) (first instant, high
 	first, highest = never, height
 	for _, source := range m.sources {
 		announced := source.status.announcements.findFirstAbove(height)
-		if announced == never {
+		if announced == never || !m.isResponsive(source) {
 			continue
 		} else if m.isSuspect(source) {
 			announced += suspectDelay

@@ -120,7 +120,9 @@ func (m *Machine) startRace() {
 		stream.race = race{raceForLateBatch, next, m.now, m.ledger.height + 1}
 	} else if next = m.findBestSource(m.isAheadOfStream); next != nil && stream.lag.periodCount > 0 {
 		stream.race, stream.lag = race{raceForLead, next, m.now, next.status.Height}, lagTrend{}
-	} else if next = m.findBestSource(isLogNode); next != nil && next != stream.source && m.isResponsive(next) && !m.isPenalized(next) &&
+	} else if next = m.findBestSource(m.isClearlyEarlier); next != nil {
+		stream.race, next.status.lead = race{raceForLead, next, m.now, next.status.Height}, leadEstimate{}
+	} else if next = m.findBestSource(isLogNode); next != nil && next != stream.source && m.isResponsive(next) && !m.isPenalized(next) && !m.mayBeLater(next) &&
 		(m.hasPassed(stream.lateTime+lagPeriod) || !isLogNode(stream.source)) { // A second stream would slow one that is catching up.
 		stream.race = race{raceForPreference, next, m.now, 0}
 	} else {
