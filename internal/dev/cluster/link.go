@@ -18,8 +18,10 @@ const (
 	linkChunkBytes = 4 << 10
 	// linkBurstDuration is the unused time that a link may make up for, because a sleep overshoots.
 	linkBurstDuration = 5 * time.Millisecond
-	packetBytes       = 1448
-	maxLossPercent    = 50
+	// downLinkPollInterval is long, because the redials of a party leave thousands of connections waiting.
+	downLinkPollInterval = 50 * time.Millisecond
+	packetBytes          = 1448
+	maxLossPercent       = 50
 )
 
 // Link is the connection of a set of nodes to all other nodes. The zero value delays nothing.
@@ -129,7 +131,7 @@ func (direction *linkDirection) reserveBytes(byteCount int, now time.Time) (end 
 	defer direction.mutex.Unlock()
 	rate := direction.link.getByteRate(now.Sub(direction.startTime))
 	if rate == 0 {
-		return now.Add(linkBurstDuration), false
+		return now.Add(downLinkPollInterval), false
 	}
 	if earliest := now.Add(-linkBurstDuration); direction.idleTime.Before(earliest) {
 		direction.idleTime = earliest

@@ -102,7 +102,7 @@ func (round *signingRound) isComplete() bool {
 
 // heartbeatSigning is a log node's part in the signing of heartbeats.
 type heartbeatSigning struct {
-	// rounds passes the leader's incomplete rounds to RunSigning.
+	// rounds passes the leader's incomplete rounds to RunOnLogNode.
 	rounds chan *signingRound
 	// settledHeight is the older sample of the node's checkpoint height.
 	settledHeight atomic.Uint64
@@ -164,8 +164,9 @@ func (server *Server) addSignature(round *signingRound, signature proof.NodeSign
 	}
 }
 
-// RunSigning collects the followers' signatures while this log node leads, and signs for the leader otherwise, until ctx ends.
-func (server *Server) RunSigning(ctx context.Context) error {
+// RunOnLogNode does a log node's background work until ctx ends. It collects the followers' signatures while the node leads, signs
+// for the leader otherwise, and measures the node's timers.
+func (server *Server) RunOnLogNode(ctx context.Context) error {
 	type follower struct {
 		rounds chan *signingRound
 		stop   context.CancelFunc
@@ -179,6 +180,7 @@ func (server *Server) RunSigning(ctx context.Context) error {
 	defer ticker.Stop()
 	server.signing.settledHeight.Store(uint64(sampledHeight))
 	endpoint.Handle(signingServiceName, server.serveSigning)
+	running.Go(func() { server.measureLateness(ctx) })
 	for {
 		select {
 		case round := <-server.signing.rounds:

@@ -31,7 +31,7 @@ func startSigningLog(t *testing.T) *signingLog {
 		node := log.startServer(member.Name)
 		node.server.config.SigningKeys = map[proof.NodeID]ed25519.PrivateKey{member.ID: prooftest.DeriveKey(member.Name)}
 		node.server.config.GetLeader = func() (uint64, proof.NodeID) { return 1, proof.NodeID(log.leaderID.Load()) }
-		node.running.Go(func() { _ = node.server.RunSigning(node.ctx) })
+		node.running.Go(func() { _ = node.server.RunOnLogNode(node.ctx) })
 		ledgertest.CommitBatch(t, node.store, nil, []byte("first"))
 		log.nodes = append(log.nodes, node)
 	}

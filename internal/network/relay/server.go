@@ -27,7 +27,7 @@ type ServerConfig struct {
 	Trace    *committrace.Trace
 	// IsLogNode selects compression, which saves bandwidth between sites. A party node saves CPU time instead.
 	IsLogNode bool
-	// SigningKeys sign the heartbeats that the server publishes. A log node has its own, and RunSigning collects the others.
+	// SigningKeys sign the heartbeats that the server publishes. A log node has its own, and RunOnLogNode collects the others.
 	SigningKeys map[proof.NodeID]ed25519.PrivateKey
 	// GetLeader returns a log node's term and the leader of that term, or 0. Without it, SigningKeys must be a majority.
 	GetLeader func() (term uint64, leader proof.NodeID)
@@ -46,7 +46,9 @@ type Server struct {
 	challenges       challengeTable
 	signing          heartbeatSigning
 	early            earlyBatches
-	compressor       batchCompressor
+	// timerLateness is a log node's fetcher.Progress.TimerLateness.
+	timerLateness atomic.Int64
+	compressor    batchCompressor
 
 	// The remaining fields apply to a party node. catchUp may be nil, or below the store's checkpoint.
 	sources        atomic.Pointer[sourceSet]

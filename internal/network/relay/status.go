@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/relay/fetcher"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
@@ -29,9 +30,24 @@ type statusSender struct {
 func (server *Server) getProgress() (progress fetcher.Progress) {
 	if sources := server.sources.Load(); sources != nil {
 		progress = sources.getProgress()
+	} else {
+		progress.TimerLateness = time.Duration(server.timerLateness.Load())
 	}
 	progress.Height = server.getProvenLog().height
 	return progress
+}
+
+// measureLateness samples a log node's timers while its ledger grows, until ctx ends or the store fails.
+func (server *Server) measureLateness(ctx context.Context) {
+	var meter fetcher.LatenessMeter
+	for height := server.store.Height(); server.store.WaitForHeight(ctx, height+1) == nil; {
+		start := time.Now()
+		if height = server.store.Height(); notify.Sleep(ctx, fetcher.LatenessSampleInterval) != nil {
+			return
+		}
+		meter.AddSample(time.Since(start) - fetcher.LatenessSampleInterval)
+		server.timerLateness.Store(int64(meter.GetMean()))
+	}
 }
 
 func (server *Server) sendStatuses(ctx context.Context, conn *transport.Conn, received requests) error {

@@ -125,7 +125,7 @@ func (service *logNode) serve(ctx context.Context) error {
 	service.runtime.Endpoint.Handle(logclient.Service, NewClientServer(slotSequencer{service, leases}).Serve)
 
 	group.Go(func() error { return service.runTimer(workContext) })
-	group.Go(func() error { return service.relay.RunSigning(workContext) })
+	group.Go(func() error { return service.relay.RunOnLogNode(workContext) })
 	group.Go(func() error { return service.runAgreement(workContext) })
 	group.Go(func() error { return service.runSuccessorSurveys(workContext) })
 	group.Go(func() error { return service.runSyncs(workContext) })

@@ -76,7 +76,7 @@ func (m *Machine) setSubscribed(source *source, isSubscribed bool) {
 
 func (m *Machine) setWatched(source *source, isWatched bool) {
 	if status := &source.status; status.reportTime > 0 && !source.isPreviousRelease && status.isWatched != isWatched {
-		status.isWatched, status.lead = isWatched, leadEstimate{}
+		status.isWatched = isWatched
 		m.addAction(source, isWatched, Watch, Unwatch)
 	}
 }

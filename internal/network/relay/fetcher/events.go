@@ -231,7 +231,6 @@ func (event RangeRefused) apply(m *Machine) {
 }
 
 func (event LocalChange) apply(m *Machine) {
-	m.recordArrival(event.LedgerHeight)
 	m.ledger.setHeight(event.LedgerHeight, m.now)
 	m.isOverloaded = event.IsOverloaded
 	for _, source := range m.sources {

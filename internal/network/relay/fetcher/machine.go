@@ -69,7 +69,6 @@ type Machine struct {
 	pull          pullState
 	// linkQueueDelay is the last queueDelay of a source outside the party.
 	linkQueueDelay  time.Duration
-	arrivals        [arrivalCount]announcement // indexed by height
 	timers          timerSampler
 	hedge           hedgeState
 	logLinksEndTime instant
@@ -105,7 +104,7 @@ func (m *Machine) Step(now time.Time, events ...Event) []Action {
 		m.updateRanges()
 	}
 	m.updateConnections()
-	m.timers.scheduleSample(now, m.now-m.ledger.growthTime < lagPeriod && !m.self.IsVerifier)
+	m.timers.scheduleSample(now, m.now-m.ledger.growthTime < LatenessSampleInterval && !m.self.IsVerifier)
 	return m.actions
 }
 

@@ -20,7 +20,9 @@ const (
 	stallTimeout      = 300 * time.Millisecond
 	maxLagPeriodCount = 7
 	// The three are multiplied by the length of partyState.rejections in rejectionPeriods, so that slow nodes settle.
-	rejectionPeriod    = 2 * time.Second
+	rejectionPeriod = 2 * time.Second
+	// They are at least secondChoiceFactor times as long at a node other than the standby, which should act first.
+	secondChoiceFactor = 4
 	maxRejectionPeriod = 64 * time.Second
 )
 
@@ -37,7 +39,7 @@ type partyState struct {
 
 // GetProgress returns what the node reports to its siblings.
 func (m *Machine) GetProgress() Progress {
-	return Progress{m.ledger.height, m.party.claim, m.receivedBytes, m.isOverloaded, m.timers.lateness}
+	return Progress{m.ledger.height, m.party.claim, m.receivedBytes, m.isOverloaded, m.timers.GetMean()}
 }
 
 // isFetching reports whether sibling takes batches from outside the party. One of the previous release makes no claim. It
@@ -56,10 +58,21 @@ func (m *Machine) isUsableFetcher(sibling *source) bool {
 
 // countPredecessors returns the number of siblings that should take over before this node.
 func (m *Machine) countPredecessors() (count int) {
+	isCandidate := func(sibling *source) bool {
+		return sibling.Kind == Sibling && !sibling.isPreviousRelease && !m.isFetching(sibling) && m.isResponsive(sibling)
+	}
+	// compareLateness is not transitive, so all are compared with the least.
+	leastLateness := m.timers.GetMean()
 	for _, sibling := range m.sources {
-		if sibling.Kind == Sibling && !sibling.isPreviousRelease && !m.isFetching(sibling) && m.isResponsive(sibling) && cmp.Or(
-			compareBools(sibling.status.IsOverloaded, m.isOverloaded), compareBools(sibling.IsVerifier, m.self.IsVerifier),
-			compareBools(isLessDelayed(m.timers.lateness, sibling.status.TimerLateness), isLessDelayed(sibling.status.TimerLateness, m.timers.lateness)),
+		if isCandidate(sibling) && !sibling.IsVerifier {
+			leastLateness = min(leastLateness, sibling.status.TimerLateness)
+		}
+	}
+	for _, sibling := range m.sources {
+		if isCandidate(sibling) && cmp.Or(
+			compareBools(sibling.status.IsOverloaded, m.isOverloaded),
+			compareBools(sibling.IsVerifier, m.self.IsVerifier),
+			cmp.Compare(compareLateness(sibling.status.TimerLateness, leastLateness), compareLateness(m.timers.GetMean(), leastLateness)),
 			cmp.Compare(sibling.Rank, m.self.Rank)) < 0 {
 			count++
 		}
@@ -135,6 +148,9 @@ func (m *Machine) isTooSlow(fetcher *source) bool {
 	if rejections := m.party.rejections; m.now-rejections.endTime < rejections.duration {
 		factor = 2 * rejections.duration / rejectionPeriod
 	}
+	if m.self.IsVerifier || m.isOverloaded || m.countPredecessors() > 0 {
+		factor = max(factor, secondChoiceFactor)
+	}
 	m.updateLagTrend(&status.lag, max(m.ledger.height, status.Height), lateDelay+2*m.getLogRoundTrip())
 	announced, _ := m.findAnnouncementTime(m.ledger.height)
 	if !m.hasElapsed(announced, lateDelay) {
@@ -165,7 +181,7 @@ func (m *Machine) isBetterFetcherThan(fetcher *source) bool {
 		return false
 	}
 	return fetcher.IsVerifier && m.hasPassed(m.party.rejectionTime+rejectionPeriod) || m.hasPassed(m.party.rejections.endTime) &&
-		(status.IsOverloaded || m.timers.isSettled() && isLessDelayed(m.timers.lateness, status.TimerLateness) && m.countPredecessors() == 0)
+		(status.IsOverloaded || m.timers.isSettled() && compareLateness(m.timers.GetMean(), status.TimerLateness) < 0 && m.countPredecessors() == 0)
 }
 
 func (m *Machine) rejectFetcher(fetcher *source) {

@@ -40,6 +40,8 @@ type host struct {
 	conditions
 	isPreviousRelease bool
 	height            proof.Height
+	// timers applies to a log node.
+	timers timerSampler
 	// heartbeatHeight is that of the newest heartbeat that it has published, which the leader sent at heartbeatTime.
 	heartbeatHeight proof.Height
 	heartbeatTime   time.Duration
@@ -118,6 +120,10 @@ func (s *simulation) run(duration time.Duration, onTick ...func()) {
 			s.totalBytes, s.commitTimes, s.nextBatchBytes = append(s.totalBytes, s.totalBytes[s.getHeight()]+byteCount), append(s.commitTimes, s.now), 0
 		}
 		for _, log := range s.logs {
+			if !log.isPaused {
+				log.timers.recordStep(s.getTime())
+				log.timers.scheduleSample(s.getTime(), true)
+			}
 			for !log.isPaused && log.height < s.getHeight() && s.commitTimes[log.height+1]+log.lag <= s.now {
 				log.height++
 			}
@@ -209,7 +215,7 @@ func (host *host) getProgress() Progress {
 	if host.machine != nil {
 		return host.machine.GetProgress()
 	}
-	return Progress{Height: host.height + host.overstatedHeight}
+	return Progress{Height: host.height + host.overstatedHeight, TimerLateness: host.timers.GetMean()}
 }
 
 func (s *simulation) sendReport(link *simulatedLink, isProbeReply bool, more ...Event) {

@@ -49,7 +49,6 @@ type sourceStatus struct {
 	term                      uint64
 	announcements             announcements
 	isWatched                 bool
-	lead                      leadEstimate
 
 	probeTime instant
 	// isProbed is set from a probe until its reply, and hasNewReply from that reply until the end of its Step.
@@ -81,7 +80,6 @@ func (m *Machine) recordReport(source *source, report Reported) {
 	if report.IsProbeReply && status.isProbed {
 		status.isProbed, status.hasNewReply = false, true
 	}
-	m.sampleEarlierArrival(source, report.Height)
 	if report.Height > m.ledger.height {
 		status.announcements.add(announcement{report.Height, m.now})
 	}
@@ -157,8 +155,11 @@ func (m *Machine) findBestSource(matches func(*source) bool) (best *source) {
 		if next.isConnected && matches(next) && (best == nil || cmp.Or(
 			compareBools(next.Kind == LogNode, best.Kind == LogNode),
 			compareBools(m.isResponsive(next), m.isResponsive(best)),
-			cmp.Compare(getPenaltyEnd(best), getPenaltyEnd(next)),
-			compareBools(next != leader, best != leader)) > 0) {
+			cmp.Compare(m.getSuspicion(best), m.getSuspicion(next)),
+			compareBools(next != leader, best != leader),
+			compareBools(!m.isPenalized(next), !m.isPenalized(best)),
+			compareLateness(best.status.TimerLateness, next.status.TimerLateness),
+			cmp.Compare(getPenaltyEnd(best), getPenaltyEnd(next))) > 0) {
 			best = next
 		}
 	}

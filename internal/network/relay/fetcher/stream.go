@@ -120,9 +120,7 @@ func (m *Machine) startRace() {
 		stream.race = race{raceForLateBatch, next, m.now, m.ledger.height + 1}
 	} else if next = m.findBestSource(m.isAheadOfStream); next != nil && stream.lag.periodCount > 0 {
 		stream.race, stream.lag = race{raceForLead, next, m.now, next.status.Height}, lagTrend{}
-	} else if next = m.findBestSource(m.isClearlyEarlier); next != nil {
-		stream.race, next.status.lead = race{raceForLead, next, m.now, next.status.Height}, leadEstimate{}
-	} else if next = m.findBestSource(isLogNode); next != nil && next != stream.source && m.isResponsive(next) && !m.isPenalized(next) && !m.mayBeLater(next) &&
+	} else if next = m.findBestSource(isLogNode); next != nil && next != stream.source && m.isResponsive(next) && !m.isPenalized(next) && m.isWorthAMove(next) &&
 		(m.hasPassed(stream.lateTime+lagPeriod) || !isLogNode(stream.source)) { // A second stream would slow one that is catching up.
 		stream.race = race{raceForPreference, next, m.now, 0}
 	} else {
@@ -133,6 +131,13 @@ func (m *Machine) startRace() {
 		return
 	}
 	m.hasPassed(stream.race.getDeadline())
+}
+
+// isWorthAMove keeps a stream on an adequate follower unless preferred is about as fast, so that it does not alternate.
+func (m *Machine) isWorthAMove(preferred *source) bool {
+	current := m.stream.source
+	return !isLogNode(current) || current == m.findLeader() || m.isPenalized(current) || !m.isResponsive(current) ||
+		preferred.status.TimerLateness <= current.status.TimerLateness+minLatenessGain/3
 }
 
 func (m *Machine) isAheadOfStream(other *source) bool {
