@@ -149,7 +149,12 @@ func (session *Session) recreateTable(reloaded *reloadedTable, earlier *state.Sn
 	if err := session.executeInternalDDL(ddl.FormatCreateTable(schema, earlier.Catalog(), session.engine.getMembership(), reloaded.nextAutoIncrement, time.UTC)); err != nil {
 		return err
 	}
-	return session.copyRows(earlier, schema)
+	// The batch of the DROP can have written to the table before it.
+	final, err := loadSnapshot(session.Context(), store, reloaded.commit.Height)
+	if err != nil {
+		return err
+	}
+	return session.copyRows(final, schema)
 }
 
 // copyRows inserts the rows that schema has in source into the present table of that name.
@@ -187,7 +192,10 @@ func (session *Session) copyRows(source *state.Snapshot, schema *table.Schema) e
 			return err
 		}
 	}
-	return rows.Err()
+	if err := rows.Err(); err != nil || series.result.AffectedRows == source.RowCount(schema.ID) {
+		return err
+	}
+	return fmt.Errorf("restored %d rows, expected %d", series.result.AffectedRows, source.RowCount(schema.ID))
 }
 
 // isRestoredChunkFull leaves room in the transaction for one more row and for the checks of foreign keys.
