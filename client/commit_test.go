@@ -40,9 +40,9 @@ func TestCommitWithoutARequestRecordIsNotConfirmedAsAStatement(t *testing.T) {
 	first, err := f.ExecWithKey(t.Context(), "order", insert)
 	require.NoError(t, err)
 
-	f.retryTimeout = time.Second
 	_, err = f.ExecWithKey(t.Context(), "order", insert)
 	require.ErrorAs(t, err, new(*UnknownOutcomeError))
+	require.NotErrorAs(t, err, new(exhaustedError))
 	receipt, err := f.ResolveKey(t.Context(), "order")
 	require.NoError(t, err)
 	require.Equal(t, first.Receipt.Position, receipt.Position)

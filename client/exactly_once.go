@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
+
+	"github.com/go-sql-driver/mysql"
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 )
@@ -125,6 +128,9 @@ func (write *keyedWrite) repeatStatement(ctx context.Context) error {
 	err := write.runWithKey(ctx, write.key, func(conn session) error {
 		repeated, err := write.attempt(conn, "")
 		write.result.LastInsertID = repeated.LastInsertID
+		if refusal, isRefusal := errors.AsType[*mysql.MySQLError](err); isRefusal && strings.HasPrefix(refusal.Message, repetitionNotePrefix) {
+			return refusal // The server has found the commit and cannot confirm the statement, which waiting does not change.
+		}
 		return markUnknownRetryable(err)
 	})
 	if number := sqlclient.GetErrorNumber(err); err == nil || number == keyReusedNumber && write.result.WasCommittedEarlier || number == votePendingNumber {
