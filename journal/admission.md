@@ -20,6 +20,9 @@ The control is the same commit with the reports ignored, except in the last row,
 The third row misses the target of 250 ms. The two nodes take CPU time from each other and from unrelated processes, so their capacity changes faster than the throttle follows.
 In the simulation, where it varies only from batch to batch, they stay within 55 to 135 ms, and the flood gets 83 to 98% of the time that the others leave.
 
+The price is that bulk work now runs at the speed of the slower third. An import of 800,000 rows in a network of two parties, where three of the four party nodes share one core,
+took 10.2 and 8.1 s instead of 5.6 and 3.9. It did not fail.
+
 ## Decisions
 
 | Question | Chosen | Alternatives |
