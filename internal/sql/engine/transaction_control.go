@@ -119,6 +119,7 @@ func (control *transactionControl) closeTransaction() {
 		control.transaction.Close()
 	}
 	if control.hasPooledTransaction {
+		*control.transaction = txn.Transaction{} // A later use fails, instead of reading the snapshot of another session.
 		readOnlyTransactionPool.Put(control.transaction)
 	}
 	control.transaction, control.hasStaleSnapshot, control.hasPooledTransaction = nil, false, false
