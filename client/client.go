@@ -52,6 +52,7 @@ type Client struct {
 	readPool, writePool *sql.DB
 	clockSample         atomic.Pointer[clockSample]
 	retryTimeout        time.Duration
+	throttle            sqlclient.Throttle
 }
 
 // Open fails unless it reaches at least one node. ctx applies only to this call.
@@ -99,10 +100,7 @@ func (c *Client) runWithRetries(ctx context.Context, pool *sql.DB, attempt func(
 	const maxBackoffExponent = 8
 	var deadline time.Time
 	for attemptCount := 1; ; attemptCount++ {
-		conn, err := acquireSession(ctx, pool)
-		if err == nil {
-			err = attempt(conn)
-		}
+		err := c.runAttempt(ctx, pool, attempt)
 		retryable, isRetryable := errors.AsType[retryableError](err)
 		if !isRetryable {
 			return err
@@ -115,6 +113,18 @@ func (c *Client) runWithRetries(ctx context.Context, pool *sql.DB, attempt func(
 			return exhaustedError{errors.Join(err, fmt.Errorf("after %d attempts: %w", attemptCount, retryable.error))}
 		}
 	}
+}
+
+func (c *Client) runAttempt(ctx context.Context, pool *sql.DB, attempt func(session) error) error {
+	if err := c.throttle.AdmitAttempt(); err != nil {
+		return retryableError{err}
+	}
+	conn, err := acquireSession(ctx, pool)
+	if err == nil {
+		err = attempt(conn)
+	}
+	c.throttle.RecordResult(err)
+	return err
 }
 
 // session is a connection that one attempt has taken from a pool.

@@ -96,6 +96,7 @@ func (b *Benchmark) createClients() []*client {
 	var cumulativeShare float64
 	var assignedCount int
 	for partyIndex, party := range b.target.parties {
+		throttle := new(sqlclient.Throttle)
 		lastIDs := make([]atomic.Int64, len(party.dsns))
 		for index := range lastIDs {
 			lastIDs[index].Store(b.runNumber<<runNumberShift | nodeIndex<<nodeIndexShift)
@@ -111,7 +112,7 @@ func (b *Benchmark) createClients() []*client {
 			for index := range connectionCount {
 				clients = append(clients, &client{
 					generator: b.distributions.newGenerator(uint64(b.runNumber)<<runNumberShift|uint64(len(clients)), party.name),
-					benchmark: b, partyIndex: partyIndex, streamIndex: streamIndex, kind: source.kind,
+					benchmark: b, throttle: throttle, partyIndex: partyIndex, streamIndex: streamIndex, kind: source.kind,
 					connectionIndex: index, dsnIndex: index % len(party.dsns), lastID: &lastIDs[index%len(lastIDs)],
 				})
 				if b.options.Workload == TPCC {

@@ -37,7 +37,8 @@ type client struct {
 	warehouse int64
 
 	conn *sqlclient.Conn
-	// dropsRefusals ends an operation at error 1637.
+	// throttle is shared by the party's clients. It applies only without dropsRefusals, which ends an operation at error 1637.
+	throttle         *sqlclient.Throttle
 	dropsRefusals    bool
 	isInTransaction  bool
 	isOutcomeUnknown bool
@@ -132,6 +133,10 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 	c.isOutcomeUnknown = false
 	for !result.isRefused && !c.isOutcomeUnknown && schedule.getElapsed()-intendedStart < c.benchmark.options.Timeout && ctx.Err() == nil {
 		err := c.connect(ctx)
+		if err == nil && !c.dropsRefusals {
+			err = c.throttle.AdmitAttempt()
+		}
+		isSent := err == nil
 		switch {
 		case err != nil:
 		case kind >= pointRead:
@@ -142,6 +147,9 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 				result.kind, c.idempotencyKey = w.kind, c.benchmark.generateIdempotencyKey()
 			}
 			err = c.attemptWrite(w)
+		}
+		if isSent && !c.dropsRefusals {
+			c.throttle.RecordResult(err)
 		}
 		result.isSuccessful = err == nil
 		if result.isSuccessful {
