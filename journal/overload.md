@@ -4,3 +4,93 @@
 
 At 2eb96b3 nothing on a node had priority. Three times the capacity gave latencies of 10 s and no error 1637, 64 reports made a node stale, and
 9,500 TLS handshakes delayed commits by seconds. [Overload](../docs/internals/overload.md) has the rules that replaced this.
+
+Figures marked *quiet* are three runs of `scripts/overload.py bin/vinterdb -- --constraints` on an otherwise idle 32-core EPYC VM, with the node on two cores, at the commit
+"Shed statements that are known as long while many wait for a turn". All others are single runs on a shared VM whose speed varied threefold within minutes, so compare them only with the control beside them. Latencies are in ms.
+
+## A burst at three times the capacity
+
+The capacity is a closed loop of 1,000 connections. The burst lasts 6 s on 6,000 connections, between steps at half the capacity.
+
+| Quiet | Capacity, tx/s | CPU µs per transaction | Committed in the burst | Its p99 | p99 of the second second after it |
+|---|---|---|---|---|---|
+| 2eb96b3 | 4,460; 5,550; 7,116 | 442; 351; 276 | 87%; 84%; 72% | 11,534-11,665 | 6,029-6,357 |
+| All changes | 12,879; 12,353; 13,768 | 133; 136; 130 | 42%; 54%; 43% | 395-412 | 17-34 |
+| Without hints for `BEGIN` and the key | 9,976; 10,752; 10,385 | 163; 157; 158 | 61%; 80%; 57% | 565-1,221 | 19-28 |
+| Without the longer submission interval | 8,433; 7,870; 7,665 | 232; 250; 256 | 46%; 54%; 62% | 381-471 | 20-109 |
+| With a `ROLLBACK` after each refusal | 11,551; 11,938; 15,387 | 154; 145; 110 | 24%; 31%; 29% | 410-430 | 18-40 |
+| Clients retry within 100 ms, unthrottled | 11,457; 11,432; 13,785 | 152; 149; 121 | 22%; 26%; 25% | 10,158 | 7,438-7,569 |
+
+The first row also lacks the other work on replay and SQL of that time. The node's own write and its read are its only load, so hints save 27 µs of each transaction that it originates.
+
+**The target of 90% is missed.** A refusal needs a read and a write on the socket, and loopback runs the client's receive path inside that write. By the table a refusal costs about 30 µs, including
+statements that the 6,000 connections prepared for the first time, and a bare round trip 16. With transactions of 130 µs, 90% allows 6. Every saving per transaction makes the share worse.
+
+| Change | Effect by itself |
+|---|---|
+| A refusal rolls back, and says so with SQLSTATE 40000 | From 24-31% to 42-54%. Refusing only the statement had cost a second round trip |
+| The submission interval follows the queue's delay | The capacity rises by three fifths. Without network delay few commits are pending, so the node signed, replayed and attested a batch for every few transactions. With a distant log the interval is already 4 ms, so expect much less |
+| Shedding starts at once if the queue doubles | The burst's p99 fell from 432 and 399 to 186 and 195, and its first second's from 460-480 to 240-290, on one core with text statements. Those runs committed 37%, 56%, 74% and 74%, which is within the VM's noise. Refusals took 100 to 122 at the p99 |
+| The Go client sends 1.2 attempts per accepted one | 5,000 retrying connections on one core commit 78% of the capacity instead of 36% |
+
+Limiting refusals to a tenth of the CPU time would keep 90% for any client. It was not built: the pool then fills with requests that wait for their refusal, and the backlog only moves into the client.
+
+### What must not be shed
+
+- **Stalls.** A threshold on the wait alone refuses after every pause. The detector therefore asks whether the queue drains. Pauses of 100 to 300 ms at 5,000 and 6,000 tx/s on one core gave no refusal.
+  One of 500 ms gave none before the rule about doubling, and 1,384 in the one run after it, when the backlog was about as large as the pool.
+- **A pool that only keeps the node busy.** With open transactions first, all of a closed loop's queueing falls on its first statement. The first version refused 6,218 and 17,710 attempts of 1,000 connections in 6 s, without any gain. Hence the 150 ms.
+- **Late replay.** Shedding on it would refuse a party's commits because of another party's flood. The log's throttle names the right party.
+
+## Reports
+
+One node on four cores takes 500 commits and replays 2,000 more per second, while C connections aggregate a million rows in a loop.
+
+| C | Commit p99 at 2eb96b3 | Reports in 8 s | Commit p99 with turns | Reports in 8 s |
+|--:|--:|--:|--:|--:|
+| 0 | 2.1 | | 4.2 | |
+| 1 | 5.6 | 12 | 6.5 | 10 |
+| 4 | 54 | 41 | 7.7 | 20 |
+| 64 | 4,974; 84% refused as stale | 64, in 11 s | 8.7 | None within 13 s |
+
+Reports pay for it: they get about two cores instead of three, because one stays free for the network poller, and equal shares make 64 of them all end late.
+
+Slots that a statement holds were not built, because every wait for a client, a lock or the disk would have to release them. A turn expires instead.
+The first rule started a turn only if it left a processor idle. That kept the node at 2.5 to 2.8 busy cores, against 3.0 to 3.1 when a turn may take the last idle one.
+
+Statements of a few milliseconds then queued behind the scheduler, where the dispatcher could not see them. Three times the capacity of a range sum, on three cores, beside 200 inserts per second:
+
+| | p99 of the sums | Inserts |
+|---|---|---|
+| 2eb96b3 | 9,016, and timeouts | p99 10,235, and timeouts |
+| Turns | 8,695, and timeouts | p99 221; 11% refused |
+| Also refusing statements that were long last time | 677, at about the capacity | p99 96; none refused |
+
+## Handshakes
+
+9,500 TLS connections open at once on two cores, beside 500 commits per second.
+
+| Certificate | Highest p99 of a second at 2eb96b3 | All connected after | With turns | All connected after |
+|---|---|--:|--:|--:|
+| ECDSA P-256, observer's pool opened in advance | 307 | 3.9 s | 34 | 6.8 s |
+| RSA 2048, observer's pool opened on demand | 6,660; the node became stale | 7.1 s | 38 | 17.0 s |
+
+A connection that opens during the flood waits behind it, for 5.6 s in one run. A semaphore around the whole handshake would let silent clients hold it, so only the computation after each read takes a turn.
+
+## Slow nodes
+
+Three replica nodes on one core each serve a pool of 900 connections that is used in rotation. One node pauses for 300 ms of each second.
+
+| p99 of each second, from the fifth after the fault began | |
+|---|---|
+| No fault, two runs | 8-16; 3-17 |
+| 2eb96b3 | 167-334 |
+| With withdrawal, two runs | 10-18; 6-9, after a second at 40 and 27. Each of the node's 300 connections got error 1290 once |
+
+Go's `database/sql` hid the fault in our first attempt, because it reuses the connection that returned last. A node that ran 5 ms of every 10 at 15,000 inserts per second was not late enough to withdraw:
+most seconds had a p99 of 28 to 42, against 22 to 37 without the fault. In a run near saturation it withdrew, and returned after 4 s because its siblings had become late. **Half speed is therefore not shown to meet 1.25 times the control.**
+
+- **A long queue is no evidence of a slow machine.** An overloaded node with idle siblings would withdraw from clients that know only it. So the nodes compare their replay time for the same transactions.
+  On a VM with much steal time that still withdrew an overloaded node once, and the margins were then widened.
+- **Closing right after a reply** would spare the error, but break `LAST_RECEIPT()` after `COMMIT`. Closing a connection in use makes its next write's outcome unknown. So only idle ones are closed silently.
+- The fault suite once lost an idle connection to a node whose fault had already ended. Moving clients now needs a slow last period and eight connections.

@@ -51,6 +51,8 @@ func (detector *OverloadDetector) detectStandingQueue(now time.Time, delay time.
 	switch hasWindow := !detector.windowStart.IsZero(); {
 	case queueLength < MinOverloadLength:
 		detector.windowStart = time.Time{}
+	case hasWindow && queueLength >= 2*detector.initialLength && delay > 2*MaxQueueDelay:
+		return true // A burst would exhaust the clients' connections before the window ends.
 	case hasWindow && now.Sub(detector.windowStart) < overloadWindow:
 	case hasWindow && queueLength > detector.initialLength-detector.initialLength/minDrainDivisor:
 		return delay > minOverloadDelay

@@ -59,6 +59,13 @@ func TestOverloadIsShedUntilItEnds(t *testing.T) {
 	}
 }
 
+func TestBurstIsShedBeforeTheWindowEnds(t *testing.T) {
+	model := &queueModel{now: time.Unix(1, 0)}
+	model.run(3, overloadWindow)
+	require.NotZero(t, model.refuseCount)
+	require.Less(t, model.maxDelay, minOverloadDelay)
+}
+
 func TestBacklogAfterAStallIsNotShed(t *testing.T) {
 	for _, stall := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond} {
 		model := &queueModel{now: time.Unix(1, 0)}
