@@ -44,6 +44,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [large-statements](large-statements.md) | `BATCH LIMIT`, and loading dumps |
 | | [unvalidated-foreign-keys](unvalidated-foreign-keys.md) | Keeping a dump's foreign keys in the ledger |
 | | [policies](policies.md) | Safe defaults between competitors |
+| | [rules-across-rows](rules-across-rows.md) | Lookups, sums and deadlines in policies, and historical imports |
 | Replay | [replay-cost](replay-cost.md) | CPU per transaction |
 | | [replay-pipeline](replay-pipeline.md) | Overlapping the stages of replay, pacing compactions, and bulk writes |
 | | [conflict-window](conflict-window.md) | Finding conflicting writes |
