@@ -21,7 +21,7 @@ const (
 )
 
 // BenchmarkDip limits party2's link to 1.5 times the ledger's rate, and to a tenth of that rate for 5 s. The missing bytes
-// then need 9 s. A party that never recovers reports the 20 s that the run lasts after the dip.
+// then need 9 s, or about 5.5 s without the checkpoints that ranges omit. A party that never recovers reports the 20 s that the run lasts after the dip.
 func BenchmarkDip(b *testing.B) {
 	const streamMbitPerSecond = 8.9 // one copy of the load below
 	network := startNetwork(b, cluster.Options{Topology: cluster.Topology{PartyCount: 2}, UseProxies: true, RoundTrip: roundTrip})
