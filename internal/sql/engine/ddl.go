@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -15,12 +14,10 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
-	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
-	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/expr"
@@ -55,7 +52,7 @@ func (session *Session) executeDDL(statement *parse.Statement) error {
 	for _, note := range planned.Notes {
 		session.addWarning("Note", note)
 	}
-	if err := session.waitForJob(commit); err != nil {
+	if err := session.engine.waitForJob(session.Context(), commit); err != nil {
 		return err
 	}
 	_, isOfDatabase := statement.Tree.(*ast.DBDDL)
@@ -161,60 +158,4 @@ func (execution *execution) evaluateDefault(column *table.Column) (table.Value, 
 		return table.Value{}, err
 	}
 	return scalar.EvaluateAssignment(&scalar.Context{Statement: &execution.scalar}, column, expression)
-}
-
-// waitForJob waits for the background job that commit started, if
-// any. The job continues if the statement is killed or its client disconnects.
-func (session *Session) waitForJob(commit Commit) error {
-	node, position := session.engine.node, commit.Position
-	var source, target *table.Schema
-	for position != 0 {
-		snapshot := node.Store().Snapshot()
-		job := snapshot.Catalog().FindJob(position)
-		if job == nil {
-			result, hadJob, err := catalog.ReadJobResult(snapshot.GetData, position)
-			if err == nil && hadJob {
-				// The party's other nodes must have the job's result too, even a failure.
-				err = node.ConfirmCommit(session.Context(), ledgerdb.FindJobEndHeight(snapshot, position))
-			}
-			if err != nil {
-				return newUnfinishedJobError(commit, err)
-			} else if !hadJob || result.Code == proof.OutcomeCommitted {
-				return nil
-			}
-			outcome := proof.Outcome{Code: result.Code, Key: result.Key, Detail: result.Detail}
-			// The key is the old table's if the row failed before it was converted.
-			if source != nil && result.Code != proof.OutcomeDuplicateKey && hasRow(snapshot, source.ID, result.Key) {
-				target = source
-			}
-			return clienterror.NewAbort(session.engine.node.Store(), outcome, position, target, nil)
-		}
-		source, target = snapshot.Catalog().GetSchema(job.Table), job.Target
-		if err := session.waitForJobStep(snapshot.Height() + 1); err != nil {
-			return newUnfinishedJobError(commit, err)
-		}
-	}
-	return nil
-}
-
-// waitForJobStep waits for height. It gives up if the node is stale and applies no batch.
-func (session *Session) waitForJobStep(height proof.Height) error {
-	const stepTimeout = 4 * time.Second
-	node := session.engine.node
-	ctx, cancel := context.WithTimeout(session.Context(), stepTimeout)
-	defer cancel()
-	if node.WaitForHeight(ctx, height) != nil && session.Context().Err() == nil && node.BeginRead(session.Context()) {
-		return txn.ErrStale
-	}
-	return session.Context().Err()
-}
-
-func newUnfinishedJobError(commit Commit, cause error) error {
-	return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The outcome of transaction %s is unknown: its schema change at position %d continues, see ledger.schema_changes; the wait ended with: %s",
-		commit.TransactionHash, commit.Position, clienterror.Build(cause).Message)
-}
-
-func hasRow(snapshot *state.Snapshot, id table.ID, key []byte) bool {
-	row, err := snapshot.GetData(id, key)
-	return err == nil && row != nil
 }

@@ -64,7 +64,7 @@ var sessionFunctions = map[functionKey]sessionFunction{
 		if err != nil {
 			return table.Value{}, err
 		}
-		return execution.session.readReceipt(position)
+		return execution.session.engine.readReceipt(position)
 	}},
 	{"ledger_receipt", 1}:  {resultType: documentType, needsLedger: true, compute: computeReceipt},
 	{"ledger_digest", 1}:   {resultType: optionalName, needsLedger: true, compute: computeDigest},

@@ -132,7 +132,7 @@ func (session *Session) commitFence(key string) error {
 		return err
 	}
 	// So does another fence in the same batch.
-	fenceCount, err := session.countFences(result.Height, key)
+	fenceCount, err := session.engine.countFences(result.Height, key)
 	if err == nil && fenceCount == 1 {
 		session.idempotency.height, session.idempotency.nextHeight = result.Height, result.Height
 	}
@@ -151,8 +151,8 @@ func (session *Session) delayFencedAttempt(err error) {
 }
 
 // countFences returns the number of the party's fences of key in the batch at height.
-func (session *Session) countFences(height proof.Height, key string) (fenceCount int, _ error) {
-	node := session.engine.node
+func (engine *Engine) countFences(height proof.Height, key string) (fenceCount int, _ error) {
+	node := engine.node
 	batch, err := node.Ledger().ReadBatch(height)
 	if err != nil {
 		return 0, err

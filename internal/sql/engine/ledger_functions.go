@@ -13,11 +13,11 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-func (session *Session) readReceipt(position proof.Position) (table.Value, error) {
+func (engine *Engine) readReceipt(position proof.Position) (table.Value, error) {
 	if position == 0 {
 		return table.Value{}, nil
 	}
-	receipt, err := session.engine.node.AppendReceipt(nil, position)
+	receipt, err := engine.node.AppendReceipt(nil, position)
 	return table.NewBytes(receipt), err
 }
 
@@ -36,7 +36,7 @@ func computeReceipt(execution *execution, arguments []table.Value) (table.Value,
 		return table.Value{}, err
 	}
 	session := execution.session
-	return readthrough.RunCancelable(execution.scalar.Cancel, func() (table.Value, error) { return session.readReceipt(position) })
+	return readthrough.RunCancelable(execution.scalar.Cancel, func() (table.Value, error) { return session.engine.readReceipt(position) })
 }
 
 // checkReceiptAccess keeps the row key in an aborted transaction's receipt from a user who

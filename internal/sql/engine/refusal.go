@@ -54,7 +54,7 @@ func (session *Session) matchRefusal(earlier *earlierCommit, refused requestreco
 		return false
 	}
 	next := earlier.record.Statements[index]
-	if next.Fingerprint != refused.Fingerprint || next.ErrorCode != refused.ErrorCode || session.beginRepetition(earlier) != nil {
+	if next.Fingerprint != refused.Fingerprint || next.ErrorCode != refused.ErrorCode || session.request.beginRepetition(earlier) != nil {
 		return false
 	}
 	earlier.matchedIndexes, session.request.statements = append(earlier.matchedIndexes, index), append(session.request.statements, requestrecord.Statement{})

@@ -138,8 +138,8 @@ func (earlier *earlierCommit) newUncomparedError(cause error) error {
 }
 
 // beginRepetition fails if the client has already received results of its own for the transaction's writes.
-func (session *Session) beginRepetition(earlier *earlierCommit) error {
-	switch request := &session.request; {
+func (request *requestState) beginRepetition(earlier *earlierCommit) error {
+	switch {
 	case earlier.hasMismatch:
 		return earlier.reportMismatch()
 	case request.hasUnrecordedStatement:
@@ -147,7 +147,7 @@ func (session *Session) beginRepetition(earlier *earlierCommit) error {
 	case request.earlier == nil && len(request.statements) > 0:
 		return earlier.newOverlapError()
 	}
-	session.request.key, session.request.earlier = earlier.key, earlier
+	request.key, request.earlier = earlier.key, earlier
 	return nil
 }
 
@@ -190,7 +190,7 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 				return err
 			}
 		}
-		if err := session.beginRepetition(earlier); err != nil {
+		if err := session.request.beginRepetition(earlier); err != nil {
 			return err
 		} else if transaction.Height() < earlier.Height {
 			return earlier.newOverlapError() // Later queries would miss the rows that this statement reports.
@@ -258,7 +258,7 @@ func (earlier *earlierCommit) newRecordedError(code sqlerror.Code) error {
 
 // repeatCommit gives the statement that ends a transaction the result of earlier.
 func (session *Session) repeatCommit(earlier *earlierCommit) error {
-	if err := session.beginRepetition(earlier); err != nil {
+	if err := session.request.beginRepetition(earlier); err != nil {
 		return err
 	}
 	for index, matchedIndex := range earlier.matchedIndexes {
@@ -270,7 +270,7 @@ func (session *Session) repeatCommit(earlier *earlierCommit) error {
 	if err := session.engine.node.ConfirmCommit(session.Context(), earlier.Height); err != nil {
 		return newMissingReceiptError(earlier.Position, err)
 	}
-	if err := session.waitForJob(earlier.Commit); err != nil {
+	if err := session.engine.waitForJob(session.Context(), earlier.Commit); err != nil {
 		// No retry under the key can change the job's result.
 		if failure := clienterror.Build(err); failure.Code == sqlerror.CodeOverloaded {
 			return sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "The schema change under this idempotency key has failed: %v; run it again under a new key", err)

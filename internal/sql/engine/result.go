@@ -97,7 +97,7 @@ func (session *Session) writeResult(result dml.Result) error {
 	}
 	buffer := receiptBufferPool.Get().(*[]byte)
 	defer receiptBufferPool.Put(buffer)
-	receipt, err := session.buildReceipt(buffer, commit.Position)
+	receipt, err := session.engine.buildReceipt(buffer, commit.Position)
 	if err != nil {
 		return err
 	}
@@ -119,11 +119,11 @@ func (session *Session) writeResult(result dml.Result) error {
 }
 
 // buildReceipt returns nil only for position 0, which means that there was nothing to write.
-func (session *Session) buildReceipt(buffer *[]byte, position proof.Position) ([]byte, error) {
+func (engine *Engine) buildReceipt(buffer *[]byte, position proof.Position) ([]byte, error) {
 	if position == 0 {
 		return nil, nil
 	}
-	receipt, err := session.engine.node.AppendReceipt((*buffer)[:0], position)
+	receipt, err := engine.node.AppendReceipt((*buffer)[:0], position)
 	if err != nil {
 		return nil, newMissingReceiptError(position, err)
 	}

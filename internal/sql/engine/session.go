@@ -18,9 +18,6 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// maxStoredWarnings is MySQL's default max_error_count.
-const maxStoredWarnings = 1024
-
 // Session is the state of one connection. Only its connection's goroutine uses it.
 //
 // It implements wire.Session. Every statement runs between startStatement and finishStatement.
@@ -54,8 +51,7 @@ type sessionState struct {
 	idempotency idempotencyState
 	locks       lockState
 
-	// previousWarnings are those of the previous statement, for SHOW WARNINGS.
-	warnings, previousWarnings []warning
+	diagnostics
 	statementResults
 	last           lastTransaction
 	reloadedTables []*reloadedTable
@@ -161,7 +157,7 @@ func (session *Session) Close() {
 // startStatement begins a statement. text is what SHOW PROCESSLIST shows.
 func (session *Session) startStatement(text string) {
 	session.statement, session.hasAppliedHints = statementState{}, false
-	session.previousWarnings, session.warnings = session.warnings, nil
+	session.resetWarnings()
 	session.setPrunedReadContext(session.Context()) // KILL replaces the context.
 	session.process.startStatement(text, session.ParserOptions)
 }
@@ -195,25 +191,6 @@ func (session *Session) finishStatement(err error) error {
 	session.updateStatus()
 	return clientError
 }
-
-// warning is a row of SHOW WARNINGS.
-type warning struct {
-	level string
-	cause *sqlerror.Error
-}
-
-func (session *Session) addWarning(level string, cause *sqlerror.Error) {
-	const maxMessageLength = 512
-	if len(cause.Message) > maxMessageLength {
-		cause = sqlerror.NewError(cause.Code, "%.*s", maxMessageLength, cause.Message)
-	}
-	if len(session.warnings) < maxStoredWarnings {
-		session.warnings = append(session.warnings, warning{level, cause})
-	}
-}
-
-// CountWarnings implements dml.Session.
-func (session *Session) CountWarnings() int { return len(session.warnings) }
 
 // beginMetadataRead is beginRead for a statement that reads the catalog or the accounts without a transaction.
 func (session *Session) beginMetadataRead() (err error) {
