@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/network/relay/fetcher"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
@@ -41,4 +42,25 @@ func TestPartyMovesFromALaggingFollowerToAnotherFollower(t *testing.T) {
 	waitUntil(t, "the source is log1", func() bool { return node.getSourceName() == lagging.self.Name && node.isCurrentWith(leader) })
 	commitBatch(current)
 	waitUntil(t, "the source is log3", func() bool { return node.getSourceName() == current.self.Name && node.isCurrentWith(leader) })
+}
+
+func TestSourceFailsInTheStepThatRemovesIt(t *testing.T) {
+	network := newTestNetworkWithGenesis(t, prooftest.NewGenesis(2, 1, 1))
+	verifier, sources := network.startServer("party2-verifier"), network.startServer("party1-replica1").startSources().sources
+	sources.offerFallback(verifier.self)
+	var offered *link
+	waitUntil(t, "the data connection is open", func() (isOpen bool) {
+		sources.update(func() {
+			for _, offered = range sources.peers { // The fallback source is last.
+				isOpen = offered.kind == fetcher.Fallback && offered.data != nil
+			}
+		})
+		return isOpen
+	})
+	sources.update(func() {
+		sources.addEvents(fetcher.RangeRefused{Source: offered.id})
+		clear(sources.fallbacks)
+		sources.membership = nil
+	})
+	sources.update(func() { require.Nil(t, offered.stop, "the source must be unlinked") })
 }

@@ -138,7 +138,7 @@ func readProgress(reader *canon.Reader) fetcher.Progress {
 	progress := fetcher.Progress{Height: proof.Height(reader.ReadUvarint()), Claim: reader.ReadUvarint(), ReceivedBytes: reader.ReadUvarint(), IsOverloaded: reader.ReadBool()}
 	progress.TimerLateness = time.Duration(reader.ReadVarint())
 	// Arithmetic on these must not overflow.
-	if progress.Height > math.MaxInt64 || progress.Claim > math.MaxInt64 || progress.TimerLateness < 0 || progress.TimerLateness > time.Hour {
+	if progress.Height > math.MaxInt64 || progress.Claim > fetcher.MaxClaim || progress.TimerLateness < 0 || progress.TimerLateness > time.Hour {
 		reader.Failf("progress with height=%d, claim=%d and timer lateness=%v", progress.Height, progress.Claim, progress.TimerLateness)
 	}
 	return progress

@@ -263,7 +263,11 @@ func FuzzDecodeFrames(f *testing.F) {
 		if decoded, err := decodePoll(payload); err == nil {
 			require.Equal(t, payload, decoded.encode())
 		}
-		require.Error(t, subscriber.ingestGroup(batches[:3], payload, false), "no checkpoint covers the edited batch")
+		// A group that ends at height 0 has nothing new, and is skipped without a check.
+		if err := subscriber.ingestGroup(batches[:3], payload, false); len(payload) == 0 || payload[0] != 0 {
+			require.Error(t, err, "no checkpoint covers the edited batch")
+		}
+		require.Zero(t, subscriber.ReceivedHeight())
 	})
 }
 

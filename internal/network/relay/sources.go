@@ -108,16 +108,14 @@ func (sources *sourceSet) update(change func()) {
 	if change(); sources.ctx == nil {
 		return
 	}
-	previousPeers := sources.peers
+	// The Step that removes a peer can still have actions for it.
+	peers := sources.peers
 	if membership := config.Endpoint.Membership(); membership != sources.membership {
 		sources.listPeers(membership)
+		peers = slices.Concat(sources.peers, peers)
 	}
 	previous := sources.machine.GetProgress()
 	for _, action := range sources.machine.Step(now, sources.events...) {
-		peers := sources.peers
-		if action.Kind == fetcher.Unlink {
-			peers = slices.Concat(peers, previousPeers)
-		}
 		findLink(peers, action.Source).performAction(action)
 	}
 	if current := sources.machine.GetProgress(); current.Claim != previous.Claim || current.IsOverloaded != previous.IsOverloaded {

@@ -2,10 +2,14 @@ package fetcher
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
 const (
+	// MaxClaim is the highest valid Progress.Claim.
+	MaxClaim = math.MaxInt64
+
 	// startDuration lets a starting node hear from its siblings before it fetches.
 	startDuration = 250 * time.Millisecond
 	// takeoverDelay is how long a node waits for each sibling that should take over before it.
@@ -111,7 +115,7 @@ func (m *Machine) raiseClaim() {
 	m.party.claim = uint64(m.now / time.Microsecond)
 	for _, sibling := range m.sources {
 		if m.isFetching(sibling) {
-			m.party.claim = max(m.party.claim, sibling.status.Claim+1)
+			m.party.claim = max(m.party.claim, min(sibling.status.Claim, MaxClaim-1)+1)
 		}
 	}
 }
