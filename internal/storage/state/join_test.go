@@ -3,6 +3,7 @@ package state_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -84,6 +85,32 @@ func TestJoinResumesAfterPowerLoss(t *testing.T) {
 		require.NoError(t, scrubStore(store, nil))
 	}
 	require.True(t, requestCounts[0], "fetched segments are not fetched again")
+}
+
+// Release 2eb96b3 deleted the runs that it had merged, and recorded that under other names.
+func TestJoinStartsOverIfItsRunsAreMissing(t *testing.T) {
+	t.Parallel()
+	complete, disk := newCompleteStore(t, 3000), vfs.NewMem()
+	var responseCount atomic.Int64
+	_, err := complete.tryJoin(disk, statetest.Peer{Store: complete.Store, Edit: func(response []byte) []byte {
+		if responseCount.Add(1) > 1 {
+			return nil
+		}
+		return response
+	}})
+	require.Error(t, err)
+	const progressDirectory = statetest.Directory + "/join/"
+	names, err := disk.List(progressDirectory)
+	require.NoError(t, err)
+	for _, name := range names {
+		if suffix, isLoad := strings.CutPrefix(name, "spaces-"); isLoad {
+			require.NoError(t, disk.Rename(progressDirectory+name, progressDirectory+"space-"+suffix))
+		}
+	}
+	peer := statetest.Peer{Store: complete.Store}
+	_, err = complete.tryJoin(disk, peer)
+	require.ErrorContains(t, err, "-run-")
+	complete.model.RequireSnapshot(complete.joinStore(disk, peer).Snapshot())
 }
 
 // FuzzJoin changes one byte of one response, and corrects the checksums of a plan.

@@ -3,8 +3,10 @@ package sortedrun
 import (
 	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -55,7 +57,7 @@ func readTrailer(file vfs.File) (Summary, error) {
 }
 
 // MergeFiles visits the entries of the run files at paths as a Merger does. If they are many, it leaves
-// intermediate runs beside them.
+// intermediate runs beside them. The error wraps durable.ErrCorrupt if a file is missing or damaged.
 func MergeFiles(fileSystem vfs.FS, paths []string, visit func(*Entry) error) error {
 	for len(paths) > maxOpenRuns {
 		var mergedPaths []string
@@ -73,7 +75,9 @@ func MergeFiles(fileSystem vfs.FS, paths []string, visit func(*Entry) error) err
 	runs := make([]*Run, len(paths))
 	for index, path := range paths {
 		file, err := fileSystem.Open(path)
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w: %s is missing", durable.ErrCorrupt, path)
+		} else if err != nil {
 			return err
 		}
 		defer file.Close()
