@@ -173,6 +173,9 @@ func (executor *executor) stageSystemRows(rows ...catalog.Row) error {
 
 // commitChanges writes one version for each staged key, in the order of the keys' first writes.
 func (executor *executor) commitChanges() error {
+	if !executor.canCachePrefixRows() {
+		executor.prefixRows.reset()
+	}
 	if len(executor.changes.rows) < 2*minRowsPerWorker || executor.workerCount == 1 {
 		executor.addChangesToWindow()
 		return executor.putVersions()
@@ -185,9 +188,6 @@ func (executor *executor) commitChanges() error {
 
 func (executor *executor) addChangesToWindow() {
 	changes := executor.changes.rows
-	if !executor.canCachePrefixRows() {
-		executor.prefixRows.reset()
-	}
 	for i := range changes {
 		change := &changes[i]
 		executor.gaps.excludeEntries(change, &executor.entries)
