@@ -137,7 +137,11 @@ func (n *Network) serveConnection(r route, client net.Conn, targetAddress string
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(n.ctx, proxyConnectTimeout)
 	defer cancel()
-	if !n.waitUntilOpen(ctx, r) {
+	// A link that is down would otherwise hold both sockets of every redial until it is up.
+	for _, direction := range n.listLinkDirections(r) {
+		direction.waitForBytes(ctx, 0)
+	}
+	if !n.waitUntilOpen(ctx, r) || ctx.Err() != nil {
 		return
 	}
 	server, err := new(net.Dialer).DialContext(ctx, "tcp", targetAddress)
