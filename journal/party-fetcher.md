@@ -88,3 +88,5 @@ After 13 parties had been cut off for 25 s, their first commits came 9 s after t
 - The outage had made all log nodes suspect, so parties began by pulling uncompressed ranges from one other party's verifier. A source that has also stopped reporting is now only unreachable.
 - 183 connections went through tunnels, because the direct dial was waiting for a retransmission. A new direct dial now competes with the tunnels.
 - Nodes changed to following their verifier 109 times in five minutes, although it is the last choice. Every node but the standby now waits four times as long.
+
+`BenchmarkOutage` repeats that on one loaded machine, at only 2,000 rows per second. In one run, all 13 parties committed again after 2.0 s. Another party's median did not rise, but its p99 was 493 against 235 before the outage.
