@@ -131,12 +131,13 @@ func decodeRangeRequest(payload []byte) (rangeRequest, error) {
 
 func appendProgress(buffer []byte, progress fetcher.Progress) []byte {
 	buffer = canon.AppendUvarint(canon.AppendUvarint(buffer, progress.Height), progress.Claim)
-	return canon.AppendVarint(canon.AppendBool(canon.AppendUvarint(buffer, progress.ReceivedBytes), progress.IsOverloaded), progress.TimerLateness)
+	buffer = canon.AppendBool(canon.AppendUvarint(buffer, progress.ReceivedBytes), progress.IsOverloaded)
+	return canon.AppendVarint(canon.AppendBool(buffer, progress.IsCutOff), progress.TimerLateness)
 }
 
 func readProgress(reader *canon.Reader) fetcher.Progress {
 	progress := fetcher.Progress{Height: proof.Height(reader.ReadUvarint()), Claim: reader.ReadUvarint(), ReceivedBytes: reader.ReadUvarint(), IsOverloaded: reader.ReadBool()}
-	progress.TimerLateness = time.Duration(reader.ReadVarint())
+	progress.IsCutOff, progress.TimerLateness = reader.ReadBool(), time.Duration(reader.ReadVarint())
 	// Arithmetic on these must not overflow.
 	if progress.Height > math.MaxInt64 || progress.Claim > fetcher.MaxClaim || progress.TimerLateness < 0 || progress.TimerLateness > time.Hour {
 		reader.Failf("progress with height=%d, claim=%d and timer lateness=%v", progress.Height, progress.Claim, progress.TimerLateness)

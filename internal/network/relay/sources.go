@@ -118,7 +118,7 @@ func (sources *sourceSet) update(change func()) {
 	for _, action := range sources.machine.Step(now, sources.events...) {
 		findLink(peers, action.Source).performAction(action)
 	}
-	if current := sources.machine.GetProgress(); current.Claim != previous.Claim || current.IsOverloaded != previous.IsOverloaded {
+	if sources.machine.GetProgress().HasUrgentChange(previous) {
 		sources.claimChanges.Broadcast()
 	}
 	sources.ranges = slices.DeleteFunc(sources.ranges, func(held receivedRange) bool { return !sources.machine.HasRange(held.afterHeight) })

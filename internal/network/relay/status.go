@@ -112,8 +112,7 @@ func (sender *statusSender) sendDueFrames() error {
 		return nil
 	}
 	progress, sent := sender.getProgress(), sender.sentProgress
-	if progress.Claim == sent.Claim && progress.IsOverloaded == sent.IsOverloaded &&
-		(!sender.isWatched || progress.Height == sent.Height || time.Since(sender.progressTime) < watchInterval) {
+	if !progress.HasUrgentChange(sent) && (!sender.isWatched || progress.Height == sent.Height || time.Since(sender.progressTime) < watchInterval) {
 		return nil
 	}
 	sender.sentProgress, sender.progressTime = progress, time.Now()

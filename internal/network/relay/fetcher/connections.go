@@ -17,7 +17,11 @@ func (m *Machine) updateConnections() {
 	party := &m.party
 	// The standby is the replica node that would take over. It hears from the log itself, and so notices a paused fetcher.
 	isStandby := m.state == Following && !m.self.IsVerifier && m.countPredecessors() == 0
-	if m.state != Following || isStandby || party.vacancyTime > 0 || m.hasPassed(party.confirmationTime+heartbeatDueTimeout) {
+	// A sibling can use only the heartbeats that this node has from the log itself.
+	hasCutOffSibling := m.findSource(func(source *source) bool {
+		return source.Kind == Sibling && source.status.IsCutOff && m.isResponsive(source)
+	}) != nil
+	if m.state != Following || isStandby || hasCutOffSibling || party.vacancyTime > 0 || m.hasPassed(party.confirmationTime+heartbeatDueTimeout) {
 		m.logLinksEndTime = m.now + logLinkDuration
 	}
 	watched, leader := m.findWatchedSource(isStandby), m.findLeader()

@@ -34,13 +34,20 @@ type Peer struct {
 type Progress struct {
 	// Height is that of the last batch that it can send.
 	Height proof.Height
-	// Claim is 0 unless it is a party node that fetches. Of two such siblings, the one with the lower claim yields.
+	// Claim is 0 unless it is a party node that fetches from the log. Of two such siblings, the one with the lower claim yields.
 	Claim uint64
 	// ReceivedBytes counts what it has received from outside its party, which shows progress within a large batch.
 	ReceivedBytes uint64
 	IsOverloaded  bool
+	// IsCutOff is set while it reaches neither a log node nor a usable fetcher.
+	IsCutOff bool
 	// TimerLateness is the mean delay with which the node's timers fire, which shows how long it waits for a core.
 	TimerLateness time.Duration
+}
+
+// HasUrgentChange reports whether the siblings must learn progress at once, if they know previous.
+func (progress Progress) HasUrgentChange(previous Progress) bool {
+	return progress.Claim != previous.Claim || progress.IsOverloaded != previous.IsOverloaded || progress.IsCutOff != previous.IsCutOff
 }
 
 // Event is an input of Step. One that names an unknown source is ignored.

@@ -354,6 +354,6 @@ func TestClaimStaysValidAboveThatOfALyingSibling(t *testing.T) {
 	now := time.Unix(0, 0)
 	machine := New(now, 0)
 	machine.Step(now, PeersChanged{Peers: []Peer{{ID: 1, Kind: Sibling, Rank: 1, IsVerifier: true}, {ID: 2, Kind: LogNode}}})
-	machine.Step(now, Connected{1, true}, Connected{2, true}, Reported{Source: 1, Progress: Progress{Claim: MaxClaim}})
+	machine.Step(now, Connected{1, true}, Connected{2, true}, Reported{Source: 1, Progress: Progress{Claim: MaxClaim}}, Reported{Source: 2})
 	require.EqualValues(t, uint64(MaxClaim), machine.GetProgress().Claim)
 }

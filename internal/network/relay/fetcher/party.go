@@ -24,6 +24,7 @@ const (
 	stallTimeout      = 300 * time.Millisecond
 	maxLagPeriodCount = 7
 	// The three are multiplied by the length of partyState.rejections in rejectionPeriods, so that slow nodes settle.
+	// stallTimeout is multiplied by at most secondChoiceFactor, so that the party does not become stale.
 	rejectionPeriod = 2 * time.Second
 	// They are at least secondChoiceFactor times as long at a node other than the standby, which should act first.
 	secondChoiceFactor = 4
@@ -43,7 +44,8 @@ type partyState struct {
 
 // GetProgress returns what the node reports to its siblings.
 func (m *Machine) GetProgress() Progress {
-	return Progress{m.ledger.height, m.party.claim, m.receivedBytes, m.isOverloaded, m.timers.GetMean()}
+	isCutOff := m.state != Following && m.party.claim == 0
+	return Progress{m.ledger.height, m.party.claim, m.receivedBytes, m.isOverloaded, isCutOff, m.timers.GetMean()}
 }
 
 // isFetching reports whether sibling takes batches from outside the party. One of the previous release makes no claim. It
@@ -100,14 +102,16 @@ func (m *Machine) updateRole() {
 	if m.state == Following && m.isTakeoverDue() {
 		m.enterState(Streaming)
 	}
-	hasOutsideSource := m.findSource(func(source *source) bool {
-		return source.Kind != Sibling && (source.isConnected || m.isResponsive(source))
-	}) != nil
-	if m.state == Following || !hasOutsideSource {
+	if m.state == Following || m.findSource(m.isReachableLogNode) == nil {
 		m.party.claim = 0
 	} else if m.party.claim == 0 {
 		m.raiseClaim()
 	}
+}
+
+// isReachableLogNode ignores an open connection, which outlasts a partition. Batches can delay the reports on a slow link.
+func (m *Machine) isReachableLogNode(source *source) bool {
+	return isLogNode(source) && (m.isResponsive(source) || source.isConnected && !m.hasPassed(source.receiveTime+statusTimeout))
 }
 
 // raiseClaim uses the clock as a lower bound, so that a claim never repeats one that a sibling has rejected.
@@ -174,7 +178,8 @@ func (m *Machine) isTooSlow(fetcher *source) bool {
 	if m.now-status.heightTime > 2*lagPeriod {
 		status.lag = lagTrend{}
 	}
-	return status.lag.periodCount >= int(factor)*maxLagPeriodCount || m.hasPassed(progressTime+factor*stallTimeout+2*(m.getLogRoundTrip()+m.linkQueueDelay))
+	timeout := min(factor, secondChoiceFactor)*stallTimeout + 2*(m.getLogRoundTrip()+m.linkQueueDelay)
+	return status.lag.periodCount >= int(factor)*maxLagPeriodCount || m.hasPassed(progressTime+timeout)
 }
 
 // isBetterFetcherThan reports whether this node is a healthy replica node that has what fetcher has, and fetcher is a

@@ -253,7 +253,7 @@ func (s *simulation) serveStatus(link *simulatedLink) {
 				s.step(client, Confirmed{})
 			}
 		})
-	case s.now-link.pollTime >= time.Second, progress.Claim != link.sentProgress.Claim, progress.IsOverloaded != link.sentProgress.IsOverloaded,
+	case s.now-link.pollTime >= time.Second, progress.HasUrgentChange(link.sentProgress),
 		link.isWatched && progress.Height > link.sentProgress.Height && age >= 20*time.Millisecond:
 		s.sendReport(link, false)
 	}
