@@ -63,7 +63,7 @@ on a shared machine, in µs per transaction:
 | Sum of 1.5 rows | 5.0 | 2.9 | 6.9 | 5.6 |
 | Sum of 15 rows | 12.7 | 3.4 | 15.6 | 6.3 |
 
-A lookup meets the target. A sum does not.
+A lookup meets the target. A sum does not. On a second machine, the serial stage took 0.67 µs without a rule, 1.3 with the lookup (2.8 at first), and 4.7 and 4.3 with the sums (8.3 and 15.6).
 
 - **Lookups** were cache misses in the serial stage. The executor now publishes the plans of insert checks, and preparation prefetches the keys that a new row names.
 - **Sums** opened an iterator. If an uncommitted batch had changed the key, they also waited for its commit. A cache of each key's rows, which follows later writes, avoids both. It keeps the index's order,
@@ -72,3 +72,4 @@ A lookup meets the target. A sum does not.
   that cache. It now records which indexes have gaps.
 
 With the benchmark's four rules, replaying the `trade` ledger takes 17.6 µs of CPU per transaction, against 16.7 with constraints alone. The serial stage takes 5.0 against 4.2 (`replaybench` on 4 cores, medians of six alternating runs).
+Through SQL the difference is below the noise: one replica node with 4 cores committed a median of 28,300 transactions per second with `--rules` (20,300 to 28,500 in three runs), and 27,600 without (27,100 to 27,700).
