@@ -11,6 +11,9 @@ import (
 //
 // The snapshot is not consulted, so expected can come from a later commit. The transaction must not read the row afterwards.
 func (transaction *Transaction) SwapValue(schema *table.Schema, values []table.Value, ordinal int, expected table.Value) error {
+	if transaction.IsReadOnly() {
+		return ErrReadOnly
+	}
 	write, err := transaction.startRowWrite(txbody.Upsert, schema, values)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/txn"
 )
@@ -143,4 +144,15 @@ func TestProgressNeedsTheInsertPrivilegeAndIsEncrypted(t *testing.T) {
 	_, err = otherSecret.importFile(formatSequence(5), Options{})
 	require.ErrorContains(t, err, "another party secret")
 	require.Equal(t, "5 5 5", f.queryText(summaryQuery))
+}
+
+func TestReadOnlyTransactionCannotSetProgress(t *testing.T) {
+	f := newFixture(t, "n INT")
+	conn, err := sqlclient.Dial(t.Context(), f.node.FormatDSN(f.user, f.password), sqlclient.Options{})
+	require.NoError(t, err)
+	defer conn.Close()
+	_, err = conn.Exec("START TRANSACTION READ ONLY")
+	require.NoError(t, err)
+	_, err = conn.Exec("SELECT SET_IMPORT_PROGRESS('t', 'rows.csv', '', 'value')")
+	require.EqualValues(t, 1792, sqlclient.GetErrorNumber(err), "error: %v", err)
 }
