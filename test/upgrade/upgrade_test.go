@@ -115,12 +115,28 @@ func (f *fixture) commitAndCountersign() (height proof.Height) {
 	const script = "INSERT INTO offers (product, quantity) VALUES ('oats', 1); SELECT LEDGER_HEIGHT()"
 	_, err := fmt.Sscan(f.runSQL(f.GetNode("party1-replica1").DSN, script), &height)
 	require.NoError(f.t, err)
+	f.waitForQuorum(height)
+	return height
+}
+
+func (f *fixture) waitForQuorum(height proof.Height) {
 	for _, member := range f.Nodes {
 		status := f.WaitForStatus(member.Name, func(status httpapi.Status) bool { return member.Role == proof.RoleLog || status.QuorumHeight >= height })
 		// A node that cannot read its files raises an alarm before it rebuilds them.
 		require.Empty(f.t, status.Alarms, "node=%s", member.Name)
 	}
-	return height
+}
+
+// waitForWriteRefusal checks the error of a network below format version 3. A node that is still stale gives another one first.
+func (f *fixture) waitForWriteRefusal() {
+	clustertest.WaitUntil(f.t, func() error {
+		result := clustertest.RunCommand(f.t, "vinterdb", "sql", "--dsn", f.GetNode("party1-replica1").DSN, "-e", "INSERT INTO offers (product, quantity) VALUES ('oats', 1)")
+		require.NotZero(f.t, result.ExitCode)
+		if !strings.Contains(result.Stderr, "1235") {
+			return fmt.Errorf("expected error 1235, actual: %s", result.Stderr)
+		}
+		return nil
+	})
 }
 
 // requireAuditAndBackup replays the ledger up to height, proves rows at recordedHeight, and extends a copy of the release's backup.
@@ -198,11 +214,16 @@ func TestDataDirectoriesAndBackupKeepTheirContent(t *testing.T) {
 		f.StartNodes(restored.Name)
 		f.requireRecordedResults(restored.Name)
 
-		if f.Genesis.Version >= 3 { // An older network writes only after the activation.
-			f.requireAuditAndBackup(recordedHeight, f.commitAndCountersign())
+		height := recordedHeight
+		if f.Genesis.Version >= 3 {
+			height = f.commitAndCountersign()
+		} else {
+			f.waitForWriteRefusal()
+			f.waitForQuorum(height)
 		}
+		f.requireAuditAndBackup(recordedHeight, height)
 		waitForActivation(t, f.Cluster)
-		height := f.commitAndCountersign()
+		height = f.commitAndCountersign()
 		require.EqualValues(t, proof.FormatVersion, f.WaitForStatus(restored.Name, func(status httpapi.Status) bool { return status.Height >= height }).FormatVersion)
 		f.requireAuditAndBackup(recordedHeight, height)
 	})
