@@ -14,8 +14,8 @@ func (replayer *Replayer) SpeculateAllWrites(prepared *Prepared) {
 // DropDerivedRows makes the executor derive everything itself.
 func (prepared *Prepared) DropDerivedRows() {
 	for _, submission := range prepared.submissions {
-		for _, body := range submission.bodies {
-			clear(body.derivedRows)
+		for i := range submission.bodies { // A copy of a body would read firstTask, which a speculating worker writes.
+			clear(submission.bodies[i].derivedRows)
 		}
 	}
 }
