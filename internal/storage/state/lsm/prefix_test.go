@@ -1,10 +1,14 @@
 package lsm
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 )
 
 func TestOnlySeekOverManyRemovedEntriesIsLong(t *testing.T) {
@@ -25,4 +29,28 @@ func TestOnlySeekOverManyRemovedEntriesIsLong(t *testing.T) {
 		require.Equal(t, prefix == 3, db.HadLongSeek(filteredSpace))
 		require.Equal(t, prefix == 1, db.IsPrefixKnownAbsent(filteredSpace, []byte{prefix}, 1))
 	}
+}
+
+func TestLookupAmongRemovedEntriesPassesNone(t *testing.T) {
+	const removedCount, maxReadCount = 20_000, 8
+	var readCount atomic.Int64
+	db := openDB(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount.Add(1)
+		}
+		return nil
+	})), "index", 0)
+	require.NoError(t, db.Commit(1, func(writer *Writer) {
+		for number := range uint64(5 * removedCount) {
+			writer.Put(filteredSpace, &sortedrun.Entry{Key: encodeKey(2 * number), IsRemoved: number < removedCount})
+		}
+	}))
+	for _, number := range []uint64{1, 2, 2 * removedCount} { // An absent, a removed and a present key.
+		_, _, found, err := db.Get(filteredSpace, encodeKey(number))
+		require.NoError(t, err)
+		require.Equal(t, number == 2*removedCount, found)
+	}
+	require.EqualValues(t, removedCount, db.getSpace(filteredSpace).runs[0].RemovedCount)
+	require.Positive(t, readCount.Load())
+	require.LessOrEqual(t, readCount.Load(), int64(maxReadCount))
 }
