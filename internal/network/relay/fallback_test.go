@@ -39,6 +39,23 @@ func TestNodeCatchesUpAfterAllItsPeersWereReplaced(t *testing.T) {
 	waitUntil(t, "the node follows the new log node", func() bool { return late.isCurrentWith(newLogNode) })
 }
 
+func TestFallbackSourceDeliversNoHeartbeats(t *testing.T) {
+	network := newTestNetworkWithGenesis(t, prooftest.NewGenesis(2, 1, 1))
+	verifier, late := network.startServer("party2-verifier"), network.startServer("party1-replica1").startSources()
+	verifier.server.PublishHeartbeat(Heartbeat{Term: 1, ConfirmedAt: time.Now()})
+	require.NotNil(t, verifier.server.GetHeartbeat())
+	late.sources.offerFallback(verifier.self)
+	// The node reads the second report after it has handled the first status, which has the heartbeat.
+	for range 2 {
+		ledgertest.CommitBatch(t, verifier.store, nil)
+		waitUntil(t, "the source reports its height", func() bool {
+			height, _ := late.sources.inspectFallback(verifier.self)
+			return height == verifier.store.Height()
+		})
+	}
+	require.Zero(t, late.GetNewestConfirmation(), "an unauthenticated source cannot make the node fresh")
+}
+
 func TestFallbackSourceCannotServeABranchOfRetiredLogKeys(t *testing.T) {
 	for name, carriesReplacement := range map[string]bool{"without the replacement": false, "with the replacement in the last batch": true} {
 		t.Run(name, func(t *testing.T) {
