@@ -141,8 +141,7 @@ func (r *Round) runRound(kinds []Kind) (injectedCount int) {
 		r.Statistics.AddDuration("time until every unaffected node commits: "+roundName, duration)
 		for _, replica := range healthyReplicas {
 			if isLong {
-				maxEnd := r.GetElapsed()
-				r.waitForLookups(replica.Party, maxEnd, r.listLookupsThatNeedVerifier(replica))
+				r.waitForLookupsDuringFaults(replica)
 			}
 		}
 	}

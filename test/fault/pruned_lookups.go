@@ -1,6 +1,8 @@
 package fault
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -13,19 +15,35 @@ import (
 	"github.com/vinterhall/vinterdb/test/fault/history"
 )
 
-// refusedLookup is a lookup by hash that a node refused for lack of history, with its pruned height after the refusal.
+// refusedLookup is a lookup that a node did not answer for lack of history, with its pruned height after that.
 type refusedLookup struct {
 	transaction  *history.Transaction
 	nodeName     string
 	prunedHeight uint64
+	// needsReceipt is set if only a pruned receipt justifies the lookup's failure.
+	needsReceipt bool
 }
 
-// listLookupsThatNeedVerifier returns the pending lookups by hash that replica refuses because it has pruned history
-// and its party's verifier is impaired. They can settle only after the fault.
-func (r *Round) listLookupsThatNeedVerifier(replica cluster.Node) (refused []*history.Transaction) {
+// waitForLookupsDuringFaults waits until the outcomes of replica's party are settled, except those that need pruned
+// history from an impaired verifier. They can settle only after the fault, and checkRefusedLookups checks each exception.
+func (r *Round) waitForLookupsDuringFaults(replica cluster.Node) {
+	maxEnd := r.GetElapsed()
 	if !r.isImpaired[replica.Party+"-verifier"] {
-		return nil
+		r.waitForLookups(replica.Party, maxEnd)
+		return
 	}
+	refused := r.listLookupsThatNeedVerifier(replica)
+	r.recordRefusedLookups(replica, refused, false)
+	// The node can prune a transaction's batch while its client still waits for another node.
+	deadline := time.Now().Add(clustertest.Timeout)
+	for len(r.listPendingLookups(replica.Party, maxEnd, refused)) > 0 && time.Now().Before(deadline) {
+		time.Sleep(errorBackoff)
+	}
+	r.recordRefusedLookups(replica, slices.Collect(maps.Keys(r.listPendingLookups(replica.Party, maxEnd, refused))), true)
+}
+
+// listLookupsThatNeedVerifier returns the pending lookups by hash that replica refuses because it has pruned history.
+func (r *Round) listLookupsThatNeedVerifier(replica cluster.Node) (refused []*history.Transaction) {
 	var probes sync.WaitGroup
 	r.mutex.Lock()
 	for transaction, lookup := range r.pendingLookups {
@@ -42,15 +60,18 @@ func (r *Round) listLookupsThatNeedVerifier(replica cluster.Node) (refused []*hi
 	}
 	r.mutex.Unlock()
 	probes.Wait()
+	return refused
+}
+
+func (r *Round) recordRefusedLookups(replica cluster.Node, refused []*history.Transaction, needsReceipt bool) {
 	for _, transaction := range refused {
 		var metrics map[string]float64
 		clustertest.WaitUntil(r.t, func() (err error) {
 			metrics, err = replica.GetMetrics(r.t.Context())
 			return err
 		})
-		r.refusedLookups = append(r.refusedLookups, refusedLookup{transaction, replica.Name, uint64(metrics["vinterdb_pruned_height"])})
+		r.refusedLookups = append(r.refusedLookups, refusedLookup{transaction, replica.Name, uint64(metrics["vinterdb_pruned_height"]), needsReceipt})
 	}
-	return refused
 }
 
 // needsPrunedHistory reports whether the first answer of replica other than "pending" is readthrough.ErrUnavailable.
@@ -70,6 +91,8 @@ func (s *Session) checkRefusedLookups() {
 		assert.Positive(s.t, lookup.prunedHeight, "%s refused the lookup of %v with its whole history", lookup.nodeName, lookup.transaction)
 		if receipt := lookup.transaction.Receipt; receipt != nil {
 			assert.LessOrEqual(s.t, receipt.Height, lookup.prunedHeight, "%s refused the lookup of the retained %v", lookup.nodeName, lookup.transaction)
+		} else {
+			assert.False(s.t, lookup.needsReceipt, "%s did not settle %v, which has no receipt", lookup.nodeName, lookup.transaction)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -245,7 +246,7 @@ func (s *Session) stopClients() {
 	s.cancelClients()
 	s.clients.Wait()
 	for party := range s.replicas {
-		s.waitForLookups(party, s.GetElapsed(), nil)
+		s.waitForLookups(party, s.GetElapsed())
 	}
 	s.lookups.Wait()
 	s.checkRefusedLookups()
@@ -296,16 +297,23 @@ func (s *Session) findLastError(nodeName string) string {
 	return "none"
 }
 
-// waitForLookups waits until the party's transactions that ended before maxEnd, except skipped, have a final outcome.
-func (s *Session) waitForLookups(party string, maxEnd time.Duration, skipped []*history.Transaction) {
+// listPendingLookups returns the party's transactions that ended before maxEnd and have no final outcome, except skipped.
+func (s *Session) listPendingLookups(party string, maxEnd time.Duration, skipped []*history.Transaction) map[*history.Transaction]pendingLookup {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pending := maps.Clone(s.pendingLookups)
+	maps.DeleteFunc(pending, func(transaction *history.Transaction, _ pendingLookup) bool {
+		return transaction.Party != party || transaction.End >= maxEnd || slices.Contains(skipped, transaction)
+	})
+	return pending
+}
+
+// waitForLookups waits until the party's transactions that ended before maxEnd have a final outcome.
+func (s *Session) waitForLookups(party string, maxEnd time.Duration) {
 	s.t.Helper()
 	clustertest.WaitUntil(s.t, func() error {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		for transaction, lookup := range s.pendingLookups {
-			if transaction.Party == party && transaction.End < maxEnd && !slices.Contains(skipped, transaction) {
-				return fmt.Errorf("the outcome of T%d, sent to %s at %v, is not settled: %w", transaction.ID, transaction.Node, transaction.Start, lookup.lastAnswer)
-			}
+		for transaction, lookup := range s.listPendingLookups(party, maxEnd, nil) {
+			return fmt.Errorf("the outcome of T%d, sent to %s at %v, is not settled: %w", transaction.ID, transaction.Node, transaction.Start, lookup.lastAnswer)
 		}
 		return nil
 	})
