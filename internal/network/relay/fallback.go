@@ -22,11 +22,14 @@ const (
 
 // listFallbackSources returns the other nodes of self's party, and then the other verifiers in random order.
 func listFallbackSources(membership *proof.Membership, self proof.Node) []proof.Node {
-	party, _ := membership.FindParty(self.Party)
-	siblings := slices.DeleteFunc(slices.Clone(party.Nodes), func(peer proof.Node) bool { return peer.ID == self.ID })
 	others := slices.DeleteFunc(membership.ListNodes(proof.RoleVerifier), func(peer proof.Node) bool { return peer.Party == self.Party })
 	rand.Shuffle(len(others), func(left, right int) { others[left], others[right] = others[right], others[left] })
-	return slices.Concat(siblings, others)
+	return slices.Concat(listSiblings(membership, self), others)
+}
+
+func listSiblings(membership *proof.Membership, self proof.Node) []proof.Node {
+	party, _ := membership.FindParty(self.Party)
+	return slices.DeleteFunc(slices.Clone(party.Nodes), func(peer proof.Node) bool { return peer.ID == self.ID })
 }
 
 func (subscriber *Subscriber) hasHeartbeats() bool {
@@ -52,12 +55,29 @@ func (subscriber *Subscriber) followFallbackSources(ctx context.Context) error {
 			config.Logger.Warn("no source delivers the next batch; asking the other party nodes", "height", height+1)
 		}
 		wasStalled = isStalled
-		for _, peer := range listFallbackSources(config.Endpoint.Membership(), config.Self) {
+		for _, peer := range slices.Concat(subscriber.findUnknownLogNodes(ctx), listFallbackSources(config.Endpoint.Membership(), config.Self)) {
 			if ctx.Err() == nil && subscriber.needsFallback(isStalled) {
 				subscriber.followFallbackSource(ctx, peer, isStalled)
 			}
 		}
 	}
+}
+
+// findUnknownLogNodes returns the successors of log nodes that the siblings prove, unless heartbeats arrive. They may be the
+// only nodes with the next batch: the siblings can have pruned it, and the verifiers can have lost it.
+func (subscriber *Subscriber) findUnknownLogNodes(ctx context.Context) []proof.Node {
+	if subscriber.hasHeartbeats() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, successorSurveyTimeout)
+	defer cancel()
+	config := &subscriber.config
+	known := config.Endpoint.Membership()
+	successors := fetchSuccessors(ctx, config.Endpoint, listSiblings(known, config.Self), known, config.Logger)
+	if len(successors) == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(successors[0].membership.LogNodes), func(peer proof.Node) bool { return slices.Contains(known.LogNodes, peer) })
 }
 
 // needsFallback is true until heartbeats resume and, if isStalled, the ledger has reached a recent one.

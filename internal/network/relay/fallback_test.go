@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -37,6 +38,19 @@ func TestNodeCatchesUpAfterAllItsPeersWereReplaced(t *testing.T) {
 	waitUntil(t, "the batches arrive from the verifier", func() bool { return late.store.CheckpointHeight() == verifier.store.Height() })
 	newLogNode.startHeartbeats()
 	waitUntil(t, "the node follows the new log node", func() bool { return late.isCurrentWith(newLogNode) })
+}
+
+func TestEmptyNodeFindsTheNewLogNodeThroughASiblingWithoutTheBatches(t *testing.T) {
+	network := newTestNetworkWithGenesis(t, prooftest.NewGenesis(1, 1, 1))
+	require.NoError(t, network.listeners["log1"].Close())
+	sibling := network.startServer("party1-replica1")
+	sibling.endpoint.Handle(ServiceName, func(context.Context, *transport.Conn) error { return errors.New("the heights are pruned") })
+	commitLogReplacement(t, sibling.store)
+	newLogNode := network.startServerWithStore("log2", sibling.store)
+	newLogNode.startHeartbeats()
+
+	empty := network.startServer("party1-verifier").startSubscriber()
+	waitUntil(t, "the node follows the new log node", func() bool { return empty.isCurrentWith(newLogNode) })
 }
 
 func TestFallbackSourceDeliversNoHeartbeats(t *testing.T) {
