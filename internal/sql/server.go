@@ -19,7 +19,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/base/descriptors"
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
-	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -121,21 +120,12 @@ func (server *Server) GetQueueDelay() time.Duration {
 	return 0
 }
 
-func (server *Server) checkClients() error {
-	if admission := server.config.Engine.Admission; admission != nil {
-		return admission.CheckClients()
-	}
-	return nil
-}
-
 func (server *Server) superviseSessions(ctx context.Context) {
 	for ticks := time.Tick(disconnectCheckInterval); ; {
 		select {
 		case <-ticks:
 			server.engine.CloseAbandonedSessions(disconnectCheckInterval)
-			if server.checkClients() != nil {
-				server.engine.CloseIdleSessions()
-			}
+			server.engine.EvictIdleSessions()
 		case <-ctx.Done():
 			_ = server.config.Listener.Close() // It may be closed already.
 			server.engine.CloseSessions()
@@ -155,8 +145,6 @@ func (server *Server) serveConnection(ctx context.Context, dispatcher *dispatch.
 	var err error
 	if server.connectionCount.Add(1) > int64(config.MaxConnections) {
 		err = wire.Refuse(socket, sqlerror.NewError(sqlerror.CodeTooManyConnections, "Too many connections: the limit is %d", config.MaxConnections))
-	} else if refusal := server.checkClients(); refusal != nil {
-		err = wire.Refuse(socket, clienterror.Build(refusal))
 	} else {
 		handshake := &handshakeSocket{Conn: socket, ctx: ctx}
 		defer handshake.endHandshake()

@@ -17,6 +17,8 @@ import (
 	replicasibling "github.com/vinterhall/vinterdb/internal/role/replica/sibling"
 )
 
+const failoverParameter = "connectionAttributes=vinterdb_failover:1"
+
 func checkLogMatches(member cluster.Node, pattern string) error {
 	if !regexp.MustCompile("(?s)" + pattern).MatchString(member.ReadLogTail(100)) {
 		return fmt.Errorf("the log of %s does not match %s", member.Name, pattern)
@@ -26,7 +28,7 @@ func checkLogMatches(member cluster.Node, pattern string) error {
 
 func checkRefusesClients(t *testing.T, network *clustertest.Cluster, member cluster.Node) error {
 	_, readinessErr := member.Get(t.Context(), "/readyz")
-	if err := network.OpenDB(member.Name).Ping(); sqlclient.GetErrorNumber(err) != 1290 || readinessErr == nil {
+	if err := network.OpenDB(member.Name, failoverParameter).Ping(); sqlclient.GetErrorNumber(err) != 1290 || readinessErr == nil {
 		return fmt.Errorf("expected error 1290 and a failure of /readyz, actual %w and %w", err, readinessErr)
 	}
 	return nil
@@ -59,12 +61,13 @@ func TestStarvedRelayLeavesTheCommitPathUntilItRecovers(t *testing.T) {
 			require.NoError(t, network.SignalNodes(syscall.SIGCONT, relay.Name))
 			time.Sleep(10 * time.Millisecond)
 		}
+		require.NoError(t, network.OpenDB(relay.Name).Ping(), "a client without failover must keep its service")
 		_, err := findFetcher(t, network, siblingNames)
 		return cmp.Or(checkLogMatches(relay, `"moves_clients":true`), err, checkRefusesClients(t, network, relay))
 	})
 	// Only a node that was detached writes the mark 0.
 	clustertest.WaitUntil(t, func() error {
-		return cmp.Or(checkLogMatches(relay, `"is_withdrawn":false.*"mark":0`), network.OpenDB(relay.Name).Ping())
+		return cmp.Or(checkLogMatches(relay, `"is_withdrawn":false.*"mark":0`), network.OpenDB(relay.Name, failoverParameter).Ping())
 	})
 	require.NoError(t, network.TerminateNodes(syscall.SIGKILL, siblingNames...))
 	clustertest.WaitUntil(t, func() error {

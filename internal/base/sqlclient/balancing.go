@@ -43,7 +43,7 @@ func (m *Monitor) updateExcessDelays(now time.Time) {
 	for _, target := range m.Nodes {
 		var excess time.Duration
 		for _, other := range m.Nodes {
-			if other.IsCurrent() {
+			if other.getHealth() == healthCurrent {
 				excess = max(excess, target.delays.getDelay(now)-other.delays.getDelay(now)-delayMargin)
 			}
 		}
@@ -65,11 +65,11 @@ func (m *Monitor) ShouldMoveConnection(target *Node, elapsed time.Duration) bool
 }
 
 // ListUsableNodes returns at least one node: the fastest current ones, which rotate between calls, then the
-// slower ones, and then the stale ones.
+// slower ones, those that report themselves slow, and then the stale ones.
 func (m *Monitor) ListUsableNodes() ([]*Node, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	var fast, slow, stale []*Node
+	var fast, slow, withdrawn, stale []*Node
 	var problems []error
 	for _, candidate := range m.Nodes {
 		switch probed := candidate.getHealth(); {
@@ -77,6 +77,8 @@ func (m *Monitor) ListUsableNodes() ([]*Node, error) {
 			problems = append(problems, candidate.probeErr)
 		case probed == healthStale:
 			stale = append(stale, candidate)
+		case probed == healthSlow:
+			withdrawn = append(withdrawn, candidate)
 		case candidate.excessDelay.Load() > 0:
 			slow = append(slow, candidate)
 		default:
@@ -88,7 +90,7 @@ func (m *Monitor) ListUsableNodes() ([]*Node, error) {
 	}
 	m.listingCount++
 	var usable []*Node
-	for _, equals := range [][]*Node{fast, slow, stale} {
+	for _, equals := range [][]*Node{fast, slow, withdrawn, stale} {
 		firstIndex := m.listingCount % max(1, len(equals))
 		usable = slices.Concat(usable, equals[firstIndex:], equals[:firstIndex])
 	}

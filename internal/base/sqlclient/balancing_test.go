@@ -66,3 +66,23 @@ func TestConnectionsLeaveANodeWhoseProbeIsOverdue(t *testing.T) {
 	m.updateExcessDelays(now.Add(2 * time.Second))
 	require.InDelta(t, 1, measureMovedShare(m, 0), 1e-6)
 }
+
+func TestNodeThatReportsItselfSlowIsUsedOnlyWithoutABetterOne(t *testing.T) {
+	m := newProbedMonitor(time.Now(), nil, []time.Duration{44, 44, 44})
+	slow, other := m.Nodes[0], m.Nodes[1]
+	slow.health.Store(int32(healthSlow))
+	m.updateExcessDelays(time.Now())
+	requirePreference := func(preferredIndex int, expected ...*Node) {
+		usable, err := m.ListUsableNodes()
+		require.NoError(t, err)
+		require.Equal(t, expected, usable)
+		require.Zero(t, measureMovedShare(m, preferredIndex))
+		require.InDelta(t, 1, measureMovedShare(m, 1-preferredIndex), 1e-6)
+	}
+	requirePreference(1, other, slow)
+	other.MarkStale()
+	requirePreference(0, slow, other)
+	require.True(t, m.HasCurrentNode())
+	slow.MarkStale()
+	require.False(t, m.HasCurrentNode())
+}

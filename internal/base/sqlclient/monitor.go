@@ -18,6 +18,11 @@ import (
 const (
 	probeInterval     = 250 * time.Millisecond
 	partyCheckTimeout = 2 * time.Second
+
+	probeQuery = "SELECT LEDGER_IS_STALE(), LEDGER_IS_SLOW()"
+	// A node of the previous release answers probeQuery with unknownFunctionNumber.
+	previousProbeQuery    = "SELECT LEDGER_IS_STALE(), 0"
+	unknownFunctionNumber = 1305
 )
 
 // ErrMixedParties means that a Monitor's nodes do not belong to one party.
@@ -29,6 +34,8 @@ type health int32
 const (
 	healthUnusable health = iota
 	healthStale
+	// healthSlow is a current node that asks its clients to use its siblings.
+	healthSlow
 	healthCurrent
 )
 
@@ -51,10 +58,14 @@ type Node struct {
 func (n *Node) getHealth() health { return health(n.health.Load()) }
 
 // IsCurrent reports whether the node answered its last probe and was not stale.
-func (n *Node) IsCurrent() bool { return n.getHealth() == healthCurrent }
+func (n *Node) IsCurrent() bool { return n.getHealth() >= healthSlow }
 
 // MarkStale records what a statement found out before the next probe does.
-func (n *Node) MarkStale() { n.health.CompareAndSwap(int32(healthCurrent), int32(healthStale)) }
+func (n *Node) MarkStale() {
+	if previous := n.getHealth(); previous > healthStale {
+		n.health.CompareAndSwap(int32(previous), int32(healthStale))
+	}
+}
 
 // Monitor probes each node of a party on a connection of its own. A timeout on statements could not tell a
 // long query from a node that has stopped answering.
@@ -144,8 +155,14 @@ func (m *Monitor) probeUntilFailure(ctx context.Context, target *Node, onProbe f
 	if err == nil {
 		err = m.checkParty(party)
 	}
+	query := probeQuery
 	for err == nil {
-		if err = m.probeNode(conn, target); err == nil {
+		err = m.probeNode(conn, target, query)
+		if GetErrorNumber(err) == unknownFunctionNumber {
+			query = previousProbeQuery
+			err = m.probeNode(conn, target, query)
+		}
+		if err == nil {
 			onProbe()
 			err = notify.Sleep(ctx, probeInterval)
 		}
@@ -153,18 +170,22 @@ func (m *Monitor) probeUntilFailure(ctx context.Context, target *Node, onProbe f
 	return fmt.Errorf("probe %s: %w", target.Config.Addr, err)
 }
 
-func (m *Monitor) probeNode(conn *Conn, target *Node) error {
+func (m *Monitor) probeNode(conn *Conn, target *Node, query string) error {
 	m.mutex.Lock()
 	target.delays.beginProbe(time.Now())
 	m.mutex.Unlock()
-	staleFlag, err := conn.QueryInt("SELECT LEDGER_IS_STALE()")
+	probed := healthCurrent
+	err := conn.QueryRow(query, func(row *Row) {
+		if row.Int(0) != 0 {
+			probed = healthStale
+		} else if row.Int(1) != 0 {
+			probed = healthSlow
+		}
+	})
 	if err != nil {
 		return err
 	}
-	probed, now := healthCurrent, time.Now()
-	if staleFlag != 0 {
-		probed = healthStale
-	}
+	now := time.Now()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	target.health.Store(int32(probed))

@@ -12,7 +12,7 @@ import (
 
 // Admission decides which transactions a node refuses before they have used it. It is safe for concurrent use.
 type Admission interface {
-	// CheckClients returns an error while the node's clients must move to its siblings.
+	// CheckClients returns an error while the node's clients should move to its siblings.
 	CheckClients() error
 	// AdmitTransaction precedes the first statement of a transaction. isOverdue is wire.Conn.IsOverdue, and isLong says
 	// that the statement's last execution needed turns. A refusal leaves no transaction open, which saves the client a ROLLBACK.

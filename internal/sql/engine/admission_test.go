@@ -12,7 +12,10 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
-const refused = "error 1637"
+const (
+	refused           = "error 1637"
+	failoverParameter = "connectionAttributes=vinterdb_failover:1"
+)
 
 // switchedAdmission refuses what the test selects.
 type switchedAdmission struct{ isShedding, refusesWrites, movesClients atomic.Bool }
@@ -100,17 +103,19 @@ func TestOnlyTheFirstWriteOfATransactionIsRefused(t *testing.T) {
 }
 
 func TestMovingClientsLoseNoTransactionAndNoLock(t *testing.T) {
-	writer, admission := connectToSheddingServer(t)
-	locker, probe := writer.connectClient("", "DO GET_LOCK('job', 0)"), writer.connectClient("")
-	writer.connectClient("", "SELECT * FROM items") // It stays idle.
+	plain, admission := connectToSheddingServer(t)
+	silent, writer := plain.connectClient(""), plain.connectClient("multiStatements=true&"+failoverParameter)
+	locker, probe := writer.connectClient(failoverParameter, "DO GET_LOCK('job', 0)"), writer.connectClient(failoverParameter)
+	plain.requireResult("0", "SELECT LEDGER_IS_SLOW()")
+	writer.connectClient(failoverParameter, "SELECT * FROM items") // It stays idle.
 	writer.requireResult("affected 1", "BEGIN; INSERT INTO items VALUES (1, 1)")
 	// The sweep may close the probe's connection first.
 	admission.movesClients.Store(true)
 	_, err := probe.conn.ExecContext(t.Context(), "SELECT 1")
 	require.Error(t, err)
-	require.ErrorContains(t, writer.OpenDB("").Ping(), "1637")
+	require.ErrorContains(t, writer.OpenDB(failoverParameter).Ping(), "1637")
 	require.Eventually(t, func() bool {
-		return locker.runStatement("SELECT COUNT(*) FROM information_schema.processlist") == "2"
+		return locker.runStatement("SELECT COUNT(*) FROM information_schema.processlist") == "4"
 	}, time.Minute, 10*time.Millisecond)
 
 	writer.requireResult("affected 0", "COMMIT")
@@ -118,6 +123,12 @@ func TestMovingClientsLoseNoTransactionAndNoLock(t *testing.T) {
 	writer.requireResult(refused, "INSERT INTO items VALUES (2, 1)")
 	require.Error(t, writer.conn.PingContext(t.Context()))
 	locker.requireResult("1", "SELECT COUNT(*) FROM items")
+
+	// Clients that may know only this node keep their service.
+	for id, served := range []*client{plain, silent, plain.connectClient("")} {
+		served.requireResult("1", "SELECT LEDGER_IS_SLOW()")
+		served.requireResult("affected 1", "INSERT INTO items VALUES (?, 1)", 2+id)
+	}
 }
 
 func TestShedStatementEndsTheTransactionAndKeyOfItsHints(t *testing.T) {

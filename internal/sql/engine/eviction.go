@@ -9,9 +9,18 @@ import (
 // minEvictedIdleDuration spares a connection that is in use, which evictSession tells why it is closed.
 const minEvictedIdleDuration = time.Second
 
-// isMovable reports whether closing the connection between statements loses no transaction and no lock.
+// checkClients returns an error while the node's clients should move to its siblings.
+func (engine *Engine) checkClients() error {
+	if engine.admission == nil {
+		return nil
+	}
+	return engine.admission.CheckClients()
+}
+
+// isMovable reports whether the client can use another node, and loses no transaction and no lock if the connection is
+// closed between statements.
 func (session *Session) isMovable() bool {
-	return !session.isAdmitted && session.locks.holder == nil
+	return session.login.CanFailOver && !session.isAdmitted && session.locks.holder == nil
 }
 
 // evictSession refuses statement and closes the connection, if the node's clients must move to its siblings. A session
@@ -20,16 +29,19 @@ func (session *Session) evictSession(statement *parse.Statement) error {
 	if !session.isMovable() || session.hasRunTransaction && !session.startsTransaction(statement) {
 		return nil
 	}
-	err := session.engine.admission.CheckClients()
+	err := session.engine.checkClients()
 	if err != nil {
 		session.conn.CloseAfterReply()
 	}
 	return err
 }
 
-// CloseIdleSessions closes the movable connections that have been idle for a while. A pool replaces those without an error.
-// Call it on the goroutine that calls CloseAbandonedSessions.
-func (engine *Engine) CloseIdleSessions() {
+// EvictIdleSessions closes the movable connections that have been idle for minEvictedIdleDuration, if the node's clients
+// should move. A pool replaces those without an error. Call it on the goroutine that calls CloseAbandonedSessions.
+func (engine *Engine) EvictIdleSessions() {
+	if engine.checkClients() == nil {
+		return
+	}
 	now := time.Now()
 	for _, session := range engine.listSessions() {
 		process := &session.process

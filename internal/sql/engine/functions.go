@@ -56,6 +56,7 @@ var sessionFunctions = map[functionKey]sessionFunction{
 
 	{"ledger_height", 0}:   newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewInt(int64(session.getHeight())) }),
 	{"ledger_is_stale", 0}: newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewBool(session.statement.isStale) }),
+	{"ledger_is_slow", 0}:  newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewBool(session.engine.checkClients() != nil) }),
 	{"current_party_id", 0}: {resultType: scalar.IntegerType, needsLedger: true, compute: func(execution *execution, _ []table.Value) (table.Value, error) {
 		return table.NewInt(int64(execution.session.engine.node.Party())), nil
 	}},

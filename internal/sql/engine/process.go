@@ -28,7 +28,7 @@ type process struct {
 	cancel context.CancelFunc
 	// isCanceled is set after cancel has run. Reading it instead of ctx saves each statement a cache miss.
 	isCanceled atomic.Bool
-	// isPinned keeps CloseIdleSessions from closing the connection.
+	// isPinned keeps EvictIdleSessions from closing the connection.
 	isPinned  atomic.Bool
 	isRunning bool
 	isClosed  bool

@@ -98,12 +98,16 @@ func (engine *Engine) OpenSession(conn *wire.Conn, id uint32, login *wire.Login)
 	if err != nil {
 		return nil, err
 	}
+	if err := engine.checkClients(); err != nil && login.CanFailOver {
+		return nil, err
+	}
 	party, _ := engine.getMembership().FindParty(engine.node.Party())
 	session := &Session{engine: engine, conn: conn, id: id, userName: user.Name, user: user, partyName: party.Name, login: login}
 	session.transactionControl = transactionControl{engine: engine, settings: &session.Settings}
 	session.repliedHeight = engine.node.Store().Height()
 	session.objects.memory = &memorybudget.Reservation{Pool: &engine.variableMemory}
 	session.process.renewContext()
+	session.process.isPinned.Store(!session.isMovable())
 	if err = session.resetSettings(); err == nil && login.Database != "" {
 		err = session.UseDatabase(login.Database)
 	}

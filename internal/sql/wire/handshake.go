@@ -78,6 +78,8 @@ type Login struct {
 	CollationID uint16
 	// ClientName is the name of the driver, if it sent one.
 	ClientName string
+	// CanFailOver is the connection attribute vinterdb_failover=1, with which a client states that it knows other nodes.
+	CanFailOver bool
 
 	plugin    string
 	challenge []byte
@@ -230,8 +232,11 @@ func decodeLogin(payload []byte, login *Login) (capability, error) {
 	// The attributes are optional, so a truncated list is not an error.
 	attributes := payloadReader{remaining: reader.readLengthPrefixed()}
 	for capabilities&clientConnectAttributes != 0 && len(attributes.remaining) > 0 {
-		if name, value := attributes.readLengthPrefixed(), attributes.readLengthPrefixed(); string(name) == "_client_name" {
+		switch name, value := attributes.readLengthPrefixed(), attributes.readLengthPrefixed(); string(name) {
+		case "_client_name":
 			login.ClientName = string(value)
+		case "vinterdb_failover":
+			login.CanFailOver = string(value) == "1"
 		}
 	}
 	return capabilities, nil

@@ -53,11 +53,8 @@ func (network *Network) StartReplica(name string, disk vfs.FS) *Replica {
 	password, err := secretfile.LoadSecret(config.AdminPasswordFile)
 	require.NoError(network.t, err)
 	dsn := fmt.Sprintf("%s:%s@tcp(%s)/trade", config.AdminUser, password, config.Listen)
-	// A node that is slower than its siblings refuses connections.
-	clustertest.WaitUntil(network.t, func() (err error) {
-		started.Conn, err = sqlclient.Dial(network.t.Context(), dsn, sqlclient.Options{Timeout: clustertest.Timeout, RequestReceipts: true})
-		return err
-	})
+	started.Conn, err = sqlclient.Dial(network.t.Context(), dsn, sqlclient.Options{Timeout: clustertest.Timeout, RequestReceipts: true})
+	require.NoError(network.t, err)
 	network.t.Cleanup(started.Conn.Close)
 	return started
 }

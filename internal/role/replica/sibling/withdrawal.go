@@ -11,7 +11,7 @@ const (
 	sampleInterval = 20 * time.Millisecond
 	// healthLifetime is how long a sibling counts as healthy after it has said so.
 	healthLifetime = 4 * minPeriodDuration
-	// MinMovedConnectionCount spares a shell or a tool, which is no load and may know no other node.
+	// MinMovedConnectionCount keeps a node ready whose few connections are no load.
 	MinMovedConnectionCount = 8
 )
 
@@ -24,7 +24,7 @@ const (
 	Serving Withdrawal = iota
 	// LeftCommitPath keeps the node detached, and makes its siblings take the ledger from another source.
 	LeftCommitPath
-	// MovingClients refuses connections and closes those without a transaction.
+	// MovingClients fails the readiness check, and sends away the clients that can use another node.
 	MovingClients
 )
 
