@@ -2,19 +2,24 @@ package sql_test
 
 import (
 	"database/sql"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 func TestDumpKeepsATableWhoseRowsItCannotInsert(t *testing.T) {
 	for rules, write := range map[string]string{
-		"INSERT BY ALL, INSERT CHECK (stage = 0)": "UPDATE deals.contracts SET stage = 1 WHERE id = 2",
-		"INSERT BY ALL, OWNER COLUMN party":       "INSERT INTO deals.contracts VALUES (3, 'party2', 0)",
-		"INSERT BY ('party2')":                    "DO 1",
+		"INSERT BY ALL, INSERT CHECK (stage = 0)":                                               "UPDATE deals.contracts SET stage = 1 WHERE id = 2",
+		"INSERT BY ALL, OWNER COLUMN party":                                                     "INSERT INTO deals.contracts VALUES (3, 'party2', 0)",
+		"INSERT BY ALL, INSERT CHECK (LEDGER_TIME() < '2020-01-01')":                            "DO 1",
+		"INSERT BY ALL, INSERT CHECK ((SELECT stage FROM contracts WHERE id = NEW.id + 1) = 0)": "DO 1",
+		"INSERT BY ALL, TRANSACTION CHECK (SUM(NEW.id) = SUM(OLD.id))":                          "DO 1",
+		"INSERT BY ('party2')":                                                                  "DO 1",
 	} {
 		t.Run(rules, func(t *testing.T) {
 			connections := connectParties(t)
@@ -228,4 +233,61 @@ func TestRefusalRestoresNoTableThatWasLoadedOrThatAnotherSessionWrote(t *testing
 	assertStatementError(t, db, "INSERT INTO items VALUES (3)", "could not be restored, and its earlier rows are at height")
 	require.Equal(t, "3", sqltest.QueryText(t, other, "SELECT id FROM items"))
 	assertStatementError(t, other, "SELECT * FROM obsolete", "Error 1146")
+}
+
+func TestRefusedReloadIsRestoredAfterCommentsAndAtCommit(t *testing.T) {
+	const (
+		creation         = "CREATE TABLE items (id INT PRIMARY KEY)"
+		balancedCreation = creation + " POLICY (INSERT BY OWNER, ALTER BY OWNER, TRANSACTION CHECK (SUM(NEW.id) = 0))"
+	)
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	db.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, db, creation, "INSERT INTO items VALUES (1)")
+	for _, dump := range [][]string{
+		{creation, "--", "-- Dumping data for table `items`", "SHOW WARNINGS", "INSERT INTO items VALUES (2), (2)"},
+		{creation, "BEGIN", "INSERT INTO items VALUES (2)", "BEGIN", "INSERT INTO items VALUES (2)"},
+		{balancedCreation, "BEGIN", "INSERT INTO items VALUES (2)", "COMMIT"},
+		{balancedCreation, "SET autocommit = 0", "LOCK TABLES items WRITE", "INSERT INTO items VALUES (2)", "UNLOCK TABLES"},
+		{balancedCreation, "SET autocommit = 0", "LOCK TABLES items WRITE", "INSERT INTO items VALUES (2)", "/*!40000 ALTER TABLE items ENABLE KEYS */"},
+	} {
+		sqltest.ExecuteAll(t, db, dumpSettings, "DROP TABLE items")
+		sqltest.ExecuteAll(t, db, dump[:len(dump)-1]...)
+		assertStatementError(t, db, dump[len(dump)-1], "Table `trade`.`items` has been restored")
+		sqltest.ExecuteAll(t, db, "UNLOCK TABLES", "SET autocommit = 1")
+		require.Equal(t, "1", sqltest.QueryText(t, db, "SELECT id FROM items"), dump)
+	}
+}
+
+func TestRefusedReloadInATransactionKeepsTheRowsOfAnotherSession(t *testing.T) {
+	const creation = "CREATE TABLE items (id INT PRIMARY KEY)"
+	node := sqltest.NewNetwork(t, nil).StartNode(1, nil)
+	db, other := node.OpenDB(""), node.OpenDB("")
+	db.SetMaxOpenConns(1)
+	sqltest.ExecuteAll(t, db, creation, "INSERT INTO items VALUES (1)", dumpSettings, "DROP TABLE items", creation, "BEGIN", "INSERT INTO items VALUES (2)")
+	sqltest.ExecuteAll(t, other, "INSERT INTO items VALUES (3)")
+	assertStatementError(t, db, "INSERT INTO items VALUES (2)", "could not be restored")
+	require.Equal(t, "3", sqltest.QueryText(t, other, "SELECT id FROM items"))
+}
+
+func TestFailedReloadLeavesTheDatabaseUnchanged(t *testing.T) {
+	const databaseCreation, creation = "CREATE DATABASE shop POLICY (SELECT BY ALL)", "CREATE TABLE shop.items (id INT PRIMARY KEY)"
+	for name, dump := range map[string][]string{
+		"refused database": {"DROP DATABASE shop", "CREATE DATABASE shop CHARACTER SET unknown"},
+		"dropped view":     {"DROP DATABASE shop", databaseCreation, creation, "INSERT INTO shop.items VALUES (2), (2)"},
+		"earlier table":    {"DROP TABLE shop.items", creation, "INSERT INTO shop.items VALUES (2)", "CREATE TABLE shop.notes (UNKNOWN SYNTAX)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+			db.SetMaxOpenConns(1)
+			sqltest.ExecuteAll(t, db, databaseCreation, creation, "INSERT INTO shop.items VALUES (1)", "CREATE VIEW shop.ids AS SELECT id FROM shop.items", dumpSettings)
+			sqltest.ExecuteAll(t, db, dump[:len(dump)-1]...)
+			assertStatementError(t, db, dump[len(dump)-1], "Error ")
+			var id int
+			violation := db.QueryRow("SELECT id FROM shop.ids").Scan(&id)
+			if violation == nil && id != 1 {
+				violation = fmt.Errorf("id is %d, expected 1", id)
+			}
+			bugtest.ExpectFailure(t, "journal/bugs/reload-is-not-atomic.md", violation)
+		})
+	}
 }

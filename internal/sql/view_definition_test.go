@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
@@ -269,7 +270,12 @@ func TestViewWithoutResolvedNamesUnitesTwoCollationsByBytes(t *testing.T) {
 	fixture := newViewFixture(t, "CREATE TABLE products (sku VARCHAR(20) PRIMARY KEY) COLLATE utf8mb4_general_ci", "INSERT INTO products VALUES ('a')",
 		"CREATE TABLE stock (sku VARCHAR(20) PRIMARY KEY) COLLATE utf8mb4_unicode_ci", "INSERT INTO stock VALUES ('A')")
 	fixture.storeView("earlier", "SELECT sku FROM products UNION SELECT sku FROM stock", "")
-	require.Equal(t, "2", sqltest.QueryText(t, fixture.db, "SELECT COUNT(*) FROM earlier"))
+	var violation error
+	if rowCount := sqltest.QueryText(t, fixture.db, "SELECT COUNT(*) FROM earlier"); rowCount != "1" {
+		require.Equal(t, "2", rowCount) // That is the result in the previous release.
+		violation = fmt.Errorf("the view has %s rows, expected 1 as in the release that stored it", rowCount)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/upgrade-breaks-views.md", violation)
 }
 
 func TestViewOfTheSecondReleaseComparesBytesWithARowSubquery(t *testing.T) {

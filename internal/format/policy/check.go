@@ -141,6 +141,15 @@ func (check *Check) collectParts(node *expr.Node, depth int) {
 	}
 }
 
+// NeedsEnvironment reports whether the check reads other rows or the ledger's time, so that only replay evaluates all of it.
+func (check *Check) NeedsEnvironment() bool {
+	readsTime := false
+	for index := range check.conjuncts {
+		check.conjuncts[index].Walk(func(node *expr.Node) { readsTime = readsTime || node.Operator == expr.OpLedgerTime })
+	}
+	return readsTime || len(check.subqueries) > 0 || len(check.totals) > 0
+}
+
 // Inputs is a row of table.Schema.GetPolicyInputs.
 type Inputs []table.Value
 

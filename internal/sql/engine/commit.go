@@ -77,6 +77,7 @@ func (session *Session) commitTransaction() error {
 	switch result.Outcome.Code {
 	case proof.OutcomeCommitted:
 		session.statement.commit = Commit{TransactionHash: result.TransactionHash, Position: result.Position, Height: result.Height, AffectedRows: result.Outcome.AffectedRows}
+		session.confirmReloadedRows()
 		return nil
 	case proof.OutcomeDuplicateRequest:
 		return errKeyCommitted

@@ -29,8 +29,10 @@ type reloadedTable struct {
 	nextAutoIncrement uint64
 	// isOfDatabase says that the whole database was dropped.
 	isOfDatabase bool
-	// writtenRowCount bounds the row versions that the session has added since it created the table.
-	writtenRowCount      uint64
+	// committedRowCount bounds the row versions that the session has added since it created the table.
+	committedRowCount uint64
+	// pendingRowCount is the number of rows that the open transaction has affected.
+	pendingRowCount      uint64
 	isCreated, hasFailed bool
 }
 
@@ -71,31 +73,52 @@ func (session *Session) checkFailedReload(text string) error {
 
 // trackReload follows the statement text, whose result is cause, and returns the error for the client.
 func (session *Session) trackReload(text string, cause error) error {
-	target := session.findReloadedTable(text)
+	target, isOpen := session.findReloadedTable(text), session.isInTransaction()
+	if index := slices.IndexFunc(session.reloadedTables, (*reloadedTable).hasPendingRows); index >= 0 && cause != nil && !isOpen {
+		target = session.reloadedTables[index] // The commit of its rows was refused.
+	}
 	switch {
 	case !session.isLoadingDump():
 		session.reloadedTables = nil
 	case session.statement.isPrepare:
+	case cause == nil && target != nil && isOpen:
+		target.isCreated, target.pendingRowCount = true, target.pendingRowCount+uint64(max(session.affectedRowCount, 0))
 	case cause == nil && target != nil:
-		target.isCreated, target.writtenRowCount = true, target.writtenRowCount+uint64(max(session.affectedRowCount, 0))
-	case cause == nil && !parse.StartsWithKeyword(text, "SET", "LOCK", "ALTER", "BEGIN", "START"):
+		target.isCreated, target.committedRowCount = true, target.committedRowCount+uint64(max(session.affectedRowCount, 0))
+	case cause == nil && !parse.IsBlank(text) && !parse.StartsWithKeyword(text, "SET", "LOCK", "ALTER", "BEGIN", "START", "SHOW"):
 		session.reloadedTables = slices.DeleteFunc(session.reloadedTables, func(other *reloadedTable) bool { return other.isCreated })
 	case cause != nil && target != nil && !target.hasFailed && !isAttemptError(cause) && session.idempotency.key == "":
-		return session.restoreAfterRefusal(target, clienterror.Build(cause))
+		cause = session.restoreAfterRefusal(target, clienterror.Build(cause))
+	}
+	if !session.isInTransaction() {
+		for _, reloaded := range session.reloadedTables {
+			reloaded.pendingRowCount = 0
+		}
 	}
 	return cause
 }
 
-// restoreAfterRefusal restores failed and, if its database was dropped, the other tables that the dump has not reached.
+func (reloaded *reloadedTable) hasPendingRows() bool { return reloaded.pendingRowCount > 0 }
+
+// confirmReloadedRows follows the commit of the session's transaction.
+func (session *Session) confirmReloadedRows() {
+	for _, reloaded := range session.reloadedTables {
+		reloaded.committedRowCount, reloaded.pendingRowCount = reloaded.committedRowCount+reloaded.pendingRowCount, 0
+	}
+}
+
+// restoreAfterRefusal rolls back, and restores failed and the tables that thereby lose rows. If the database of failed
+// was dropped, it also restores the tables that the dump has not reached.
 func (session *Session) restoreAfterRefusal(failed *reloadedTable, cause *sqlerror.Error) error {
 	session.Rollback()
 	var outcomes []string
 	for _, reloaded := range session.reloadedTables {
-		if reloaded != failed && (reloaded.isCreated || !reloaded.isOfDatabase || reloaded.commit != failed.commit) {
+		isRefused := reloaded == failed || reloaded.hasPendingRows()
+		if !isRefused && (reloaded.isCreated || !reloaded.isOfDatabase || reloaded.commit != failed.commit) {
 			continue
 		} else if err := session.restoreTable(reloaded); err != nil {
 			outcomes = append(outcomes, fmt.Sprintf("Table %s could not be restored, and its earlier rows are at height %d: %s", reloaded.name, reloaded.commit.Height-1, clienterror.Build(err).Message))
-		} else if reloaded == failed {
+		} else if isRefused {
 			outcomes = append(outcomes, fmt.Sprintf("Table %s has been restored to its state before the dump dropped it", reloaded.name))
 		}
 	}
@@ -136,7 +159,7 @@ func (session *Session) recreateTable(reloaded *reloadedTable, earlier *state.Sn
 	store, name := session.engine.node.Store(), reloaded.name
 	session.database, session.IsAutocommit, session.KeepsZeroAutoIncrement, session.TimeZone = name.Database, true, true, time.UTC
 	if loaded := store.Snapshot().Catalog().FindSchema(name.Database, name.Table); loaded != nil {
-		if !reloaded.isCreated || store.Snapshot().VersionCount(loaded.ID) > reloaded.writtenRowCount {
+		if !reloaded.isCreated || store.Snapshot().VersionCount(loaded.ID) > reloaded.committedRowCount {
 			return sqlerror.NewError(sqlerror.CodeConflict, "another session has created or written the table since")
 		}
 		if err := session.runIsolated(func() error {

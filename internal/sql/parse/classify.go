@@ -145,6 +145,9 @@ func FindLoadedTable(text string, options Options) (database, name string) {
 	return "", name
 }
 
+// IsBlank reports whether text has only comments and white space.
+func IsBlank(text string) bool { return newCursor(text, Options{}).current.kind == tokenEnd }
+
 // StartsWithKeyword reports whether the first token of text is one of keywords.
 func StartsWithKeyword(text string, keywords ...string) bool {
 	return newCursor(text, Options{}).current.matchesAny(keywords...)
