@@ -21,7 +21,8 @@ func TestClaimRefusesARowThatAnotherNodeHasClaimed(t *testing.T) {
 
 	checkClaims := func(startStatement string) error {
 		require.NoError(t, executeAll(claimant, "ROLLBACK", startStatement))
-		require.NoError(t, executeAll(holder, "BEGIN", query+" SKIP LOCKED"))
+		// ROLLBACK does not wait until the lease server has the release. A party's leases do not expire for its own nodes.
+		clustertest.WaitUntil(t, func() error { return executeAll(holder, "ROLLBACK", "BEGIN", query+" NOWAIT") })
 		if err := executeAll(claimant, query+" NOWAIT"); sqlclient.GetErrorNumber(err) != 3572 {
 			return fmt.Errorf("after %q: expected error 3572, actual: %w", startStatement, err)
 		}
@@ -29,17 +30,16 @@ func TestClaimRefusesARowThatAnotherNodeHasClaimed(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 2, freeID)
 		require.NoError(t, executeAll(holder, "ROLLBACK"))
-		return executeAll(claimant, query+" NOWAIT")
+		clustertest.WaitUntil(t, func() error { return executeAll(claimant, query+" NOWAIT") })
+		return nil
 	}
 	// The nodes may not have connected to the lease server yet.
-	const roundCount = 15
-	startStatements := []string{"BEGIN", "START TRANSACTION READ ONLY", "SET autocommit = 1"}
-	clustertest.WaitUntil(t, func() (err error) {
-		for round := 0; round < roundCount && err == nil; round++ {
-			err = checkClaims(startStatements[round%len(startStatements)])
+	clustertest.WaitUntil(t, func() error { return checkClaims("BEGIN") })
+	for range 5 {
+		for _, startStatement := range []string{"BEGIN", "START TRANSACTION READ ONLY", "SET autocommit = 1"} {
+			require.NoError(t, checkClaims(startStatement))
 		}
-		return err
-	})
+	}
 }
 
 func TestClaimRefusesRowsOfWritesSharedLocksAndLargeSelections(t *testing.T) {
