@@ -80,3 +80,8 @@ The machines committed 49,789 and 49,919 tx/s. Rows that join stages add their q
 - **Slow nodes withdrew 501 times in all, often for a few seconds only.** Parties with two slow nodes kept a p50 of 4 to 6 s and refused nothing.
 - **Thirteen parties were cut off for 25 s.** The others kept their rate and a p99 of 78 to 103, which rose to 165 for 6 s of the catch-up. The first of the thirteen committed 9 s after the network returned,
   and 32 of their 38 reporting nodes after 17 s, when the run ended. The target was 11 s.
+
+## With rules, and with slow nodes that keep single-address clients
+
+**Question.** Do the checks pass at 50,000 tx/s on the production schema, with constraints and rules, and what are the overall percentiles? Does ranking sources by their timers' lateness
+win back the time on the way to the party? Do the thirteen parties now commit within 11 s?
