@@ -48,6 +48,16 @@ func TestCommitWithoutARequestRecordIsNotConfirmedAsAStatement(t *testing.T) {
 	require.Equal(t, first.Receipt.Position, receipt.Position)
 }
 
+func TestOwnCommitWithAnUnreadableRequestRecordIsComparedAgain(t *testing.T) {
+	f := newFixture(t, 1)
+	f.servers[0].OmitsRequestRecords.Store(true)
+	f.servers[0].LosesOutcomes.Store(true)
+	f.retryTimeout = 100 * time.Millisecond
+	_, err := f.Exec(t.Context(), increment)
+	require.ErrorAs(t, err, new(*UnknownOutcomeError))
+	require.ErrorAs(t, err, new(exhaustedError))
+}
+
 func TestPendingVoteIsAnErrorAfterALostReplyAndInARepetition(t *testing.T) {
 	f := newFixture(t, 1)
 	_, err := f.Exec(t.Context(), "CREATE TABLE prices (id INT PRIMARY KEY) POLICY (ALTER BY QUORUM)")

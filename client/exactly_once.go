@@ -128,8 +128,10 @@ func (write *keyedWrite) repeatStatement(ctx context.Context) error {
 	err := write.runWithKey(ctx, write.key, func(conn session) error {
 		repeated, err := write.attempt(conn, "")
 		write.result.LastInsertID = repeated.LastInsertID
-		if refusal, isRefusal := errors.AsType[*mysql.MySQLError](err); isRefusal && strings.HasPrefix(refusal.Message, repetitionNotePrefix) {
-			return refusal // The server has found the commit and cannot confirm the statement, which waiting does not change.
+		// An earlier call's commit may have no request record. This call's has one, which every node can decrypt once a rotation of the party secret ends.
+		refusal, isRefusal := errors.AsType[*mysql.MySQLError](err)
+		if isRefusal && write.result.WasCommittedEarlier && strings.HasPrefix(refusal.Message, repetitionNotePrefix) {
+			return refusal
 		}
 		return markUnknownRetryable(err)
 	})

@@ -128,7 +128,7 @@ func (earlier *earlierCommit) reportMismatch() error {
 // These are causes for newUncomparedError.
 var (
 	errLateKey          = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "the key was set after a write statement")
-	errNoRecord         = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "it has no readable request record, as before format version 3")
+	errNoRecord         = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "it has no readable request record, as before format version 3 or under a party secret that this node lacks")
 	errIncompleteRecord = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "its record omits a statement that a node refused, or that preceded the key")
 )
 
