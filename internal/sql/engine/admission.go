@@ -32,9 +32,12 @@ func (session *Session) admitStatement(cached *statement) error {
 		return err
 	}
 	if !session.isAdmitted && session.startsTransaction(statement) {
-		if err := admission.AdmitTransaction(session.conn.IsOverdue(), cached.isLong.Load()); err != nil {
-			session.abandonTransaction(statement)
-			return err
+		// After a refusal, the commands that the client has already sent would run without their transaction or key.
+		if !session.conn.HasBufferedInput() {
+			if err := admission.AdmitTransaction(session.conn.IsOverdue(), cached.isLong.Load()); err != nil {
+				session.abandonTransaction(statement)
+				return err
+			}
 		}
 		session.isAdmitted, session.hasRunTransaction = true, true
 		session.conn.SetPriority(true)
@@ -52,7 +55,7 @@ func (execution *execution) recordLength(cached *statement) {
 	}
 }
 
-// abandonTransaction undoes what hints or pipelined statements have done for the transaction that statement would start.
+// abandonTransaction undoes what the hints of statement have done.
 func (session *Session) abandonTransaction(statement *parse.Statement) {
 	if isRowWrite(statement.Tree) {
 		session.idempotency = idempotencyState{}
@@ -65,13 +68,11 @@ func (session *Session) abandonTransaction(statement *parse.Statement) {
 // startsTransaction is false for health checks, for the setup of a session, and for the statements with which an
 // operator inspects the node or ends its load.
 func (session *Session) startsTransaction(statement *parse.Statement) bool {
-	// A command that is already on its way would run without the transaction or the key, so the refusal is left to it.
-	isAwaited := !session.conn.HasBufferedInput()
 	switch tree := statement.Tree.(type) {
 	case *ast.Begin:
-		return isAwaited
+		return true
 	case *ast.Set:
-		return isAwaited && slices.ContainsFunc(tree.Exprs, assignsIdempotencyKey)
+		return slices.ContainsFunc(tree.Exprs, assignsIdempotencyKey)
 	case *ast.Select:
 		return len(tree.From) > 0
 	case ast.SelectStatement:

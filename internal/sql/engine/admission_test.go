@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"cmp"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ const (
 )
 
 // switchedAdmission refuses what the test selects.
-type switchedAdmission struct{ isShedding, refusesWrites, movesClients atomic.Bool }
+type switchedAdmission struct{ isShedding, shedsOnce, refusesWrites, movesClients atomic.Bool }
 
 func refuseIf(flag *atomic.Bool) error {
 	if flag.Load() {
@@ -28,7 +29,8 @@ func refuseIf(flag *atomic.Bool) error {
 }
 
 func (admission *switchedAdmission) AdmitTransaction(_, _ bool) error {
-	return refuseIf(&admission.isShedding)
+	defer admission.shedsOnce.Store(false)
+	return cmp.Or(refuseIf(&admission.isShedding), refuseIf(&admission.shedsOnce))
 }
 
 func (admission *switchedAdmission) CheckClients() error { return refuseIf(&admission.movesClients) }
@@ -145,4 +147,26 @@ func TestShedStatementEndsTheTransactionAndKeyOfItsHints(t *testing.T) {
 	}
 	client.requireResult("4", "SELECT COUNT(*) FROM items")
 	client.requireResult("affected 4", "DELETE /*+ IDEMPOTENCY_KEY('k') */ FROM items")
+}
+
+func TestSheddingSplitsNoPipelinedTransaction(t *testing.T) {
+	const firstInsert, secondInsert = "INSERT INTO items VALUES (1, 1)", "INSERT INTO items VALUES (2, 1)"
+	for name, test := range map[string]struct {
+		statements    []string
+		expectedCount string
+	}{
+		"commit":     {[]string{"BEGIN", firstInsert, secondInsert, "COMMIT"}, "2"},
+		"rollback":   {[]string{"BEGIN", firstInsert, secondInsert, "ROLLBACK"}, "0"},
+		"key":        {[]string{"SET idempotency_key = 'k'", "BEGIN", firstInsert, secondInsert, "COMMIT"}, "2"},
+		"hint":       {[]string{"INSERT /*+ START_TRANSACTION() */ INTO items VALUES (1, 1)", secondInsert, "ROLLBACK"}, "0"},
+		"autocommit": {[]string{"SET autocommit = 0", firstInsert, secondInsert, "COMMIT"}, "2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client, admission := connectToSheddingServer(t)
+			admission.shedsOnce.Store(true)
+			client.runPipelined(test.statements...)
+			admission.shedsOnce.Store(false)
+			client.requireResult(test.expectedCount, "SELECT COUNT(*) FROM items")
+		})
+	}
 }

@@ -263,8 +263,9 @@ func TestSessionValuesArePartOfTheRequest(t *testing.T) {
 	}
 }
 
-func TestPipelinedTransactionCommitsAfterAFailedStatement(t *testing.T) {
-	_, client := connectOrderClient(t, proof.FormatVersion)
+// runPipelined sends statements on a new connection in one write. Each must be answered by one packet.
+func (client *client) runPipelined(statements ...string) {
+	t := client.t
 	config, err := mysql.ParseDSN(client.FormatDSN(sqltest.AdminUser, sqltest.AdminPassword))
 	require.NoError(t, err)
 	var socket net.Conn
@@ -279,7 +280,6 @@ func TestPipelinedTransactionCommitsAfterAFailedStatement(t *testing.T) {
 	defer func() { require.NoError(t, conn.Close()) }()
 
 	const queryCommand = 3
-	statements := []string{"SET idempotency_key = 'order'", "BEGIN", "INSERT INTO orders (id) VALUES (1)", "INSERT INTO payments VALUES (7)", "COMMIT"}
 	var packets []byte
 	for _, text := range statements {
 		packets = append(append(binary.LittleEndian.AppendUint32(packets, uint32(len(text)+1)), queryCommand), text...)
@@ -292,6 +292,11 @@ func TestPipelinedTransactionCommitsAfterAFailedStatement(t *testing.T) {
 		_, err = io.CopyN(io.Discard, socket, int64(header&0xffffff))
 		require.NoError(t, err)
 	}
+}
+
+func TestPipelinedTransactionCommitsAfterAFailedStatement(t *testing.T) {
+	_, client := connectOrderClient(t, proof.FormatVersion)
+	client.runPipelined("SET idempotency_key = 'order'", "BEGIN", "INSERT INTO orders (id) VALUES (1)", "INSERT INTO payments VALUES (7)", "COMMIT")
 	client.requireResult("7", "SELECT id FROM payments")
 }
 
