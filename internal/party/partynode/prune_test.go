@@ -90,6 +90,33 @@ func TestEmptyNodeJoinsOnceAVerifierAnswers(t *testing.T) {
 	require.GreaterOrEqual(t, replica.current.Load().Ledger.PrunedHeight(), proof.Height(minJoinHeight))
 }
 
+func TestJoinWaitsForDiskSpace(t *testing.T) {
+	network, hasStarted, isFull := newLongTestNetwork(t), new(atomic.Bool), make(chan struct{})
+	for _, started := range []partynodetest.Node{network.startVerifier(1), network.startVerifier(2)} {
+		network.WaitForStatus(started, func(status httpapi.Status) bool { return status.QuorumHeight == network.Log.Height() })
+	}
+	disk := &usageFS{FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpMkdirAll && strings.Contains(operation.Path, ".joining") {
+			hasStarted.Store(true)
+			select {
+			case <-isFull:
+			case <-t.Context().Done():
+			}
+		}
+		return nil
+	}))}
+	disk.freePercent.Store(50)
+	replica := network.startPruningReplica(disk)
+	require.Eventually(t, hasStarted.Load, clustertest.Timeout, 10*time.Millisecond)
+	disk.freePercent.Store(0)
+	running := replica.current.Load()
+	require.Eventually(t, func() bool { return running.GetDiskLevel() == diskspace.ReplayStopped }, clustertest.Timeout, 10*time.Millisecond)
+	close(isFull)
+	require.Never(t, func() bool { return replica.current.Load() != running }, time.Second, 10*time.Millisecond, "the join ended on a full disk")
+	disk.freePercent.Store(50)
+	network.requireExpectedState(replica)
+}
+
 func TestEmptyNodeJoinsIfFewBatchesHaveManyVersions(t *testing.T) {
 	network := newTestNetwork(t)
 	limits := network.Genesis.Limits

@@ -146,6 +146,8 @@ type frameReader struct {
 	frame, unread []byte
 	receivedBytes int
 	waitDuration  time.Duration
+	// waitForSpace may be nil. Its time is not the peer's.
+	waitForSpace func() error
 }
 
 func (reader *frameReader) Read(destination []byte) (int, error) {
@@ -154,6 +156,11 @@ func (reader *frameReader) Read(destination []byte) (int, error) {
 			reader.receivedBytes, reader.waitDuration, reader.gracePeriod = 0, 0, max(0, reader.gracePeriod-excess)
 		} else if excess > reader.gracePeriod {
 			return 0, fmt.Errorf("peer sent only %d bytes in %s", reader.receivedBytes, reader.waitDuration)
+		}
+		if reader.waitForSpace != nil {
+			if err := reader.waitForSpace(); err != nil {
+				return 0, err
+			}
 		}
 		start := time.Now()
 		kind, payload, err := reader.conn.ReceiveInto(reader.frame, reader.timeout)
@@ -181,6 +188,8 @@ type Client struct {
 	// Party is the node's own.
 	Party  proof.PartyID
 	Logger *slog.Logger
+	// WaitForSpace, if not nil, precedes the receipt of each frame.
+	WaitForSpace func(context.Context) error
 
 	// gracePeriod is that of frameReader, for a peer of another party.
 	gracePeriod time.Duration
@@ -197,6 +206,9 @@ func (client Client) callPeer(ctx context.Context, peer proof.Node, kind byte, r
 		}
 		if kind == framePlanRequest {
 			response.timeout = planTimeout
+		}
+		if client.WaitForSpace != nil {
+			response.waitForSpace = func() error { return client.WaitForSpace(ctx) }
 		}
 		return readResponse(response)
 	})
