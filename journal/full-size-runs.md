@@ -77,7 +77,7 @@ The machines committed 49,789 and 49,919 tx/s. Rows that join stages add their q
 - **Until a follower has the checkpoint** took 9.6 instead of 15.8, and 13.5 instead of 48. The leadership moved three times. The last move, 2 s into the `trade` run, accounts for that run's p99:
   from second 12 on, the median machine's p99 of a second was 83 to 99.
 - **The way to the party became slower**, from 2.4 to 7.2. With one copy, nothing takes the faster of two paths. Part of the rise is a correction: the earlier run omitted nodes behind a second relay.
-- **Slow nodes withdrew 501 times in all, often for a few seconds only.** Parties with two slow nodes kept a p50 of 4 to 6 s and refused nothing.
+- **Slow nodes withdrew 235 times in all, often for a few seconds only.** Parties with two slow nodes kept a p50 of 4 to 6 s and refused nothing.
 - **Thirteen parties were cut off for 25 s.** The others kept their rate and a p99 of 78 to 103, which rose to 165 for 6 s of the catch-up. The first of the thirteen committed 9 s after the network returned,
   and 32 of their 38 reporting nodes after 17 s, when the run ended. The target was 11 s.
 

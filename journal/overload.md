@@ -94,3 +94,15 @@ most seconds had a p99 of 28 to 42, against 22 to 37 without the fault. In a run
   On a VM with much steal time that still withdrew an overloaded node once, and the margins were then widened.
 - **Closing right after a reply** would spare the error, but break `LAST_RECEIPT()` after `COMMIT`. Closing a connection in use makes its next write's outcome unknown. So only idle ones are closed silently.
 - The fault suite once lost an idle connection to a node whose fault had already ended. Moving clients now needs a slow last period and eight connections.
+
+**Evicting every client lost.** At full size it refused the benchmark's checks, and it would have refused any program with one DSN, which 2eb96b3 served. A node cannot tell whether a client knows another node,
+so the client now says so with a connection attribute, or reads `LEDGER_IS_SLOW()` and moves by itself. The table above predates that, and needs the attribute for a plain pool.
+
+**Withdrawals alternated with the siblings' health.** The two [full-size runs](full-size-runs.md) logged 501 changes of state on 79 nodes, of which 235 began a withdrawal.
+
+| The withdrawal ended because | Count | Median time since the previous change | Withdrew again | Median time until then |
+|---|--:|--:|--:|--:|
+| No sibling was healthy | 88 | 2.6 s, or 6.2 s while moving clients | 83 | 6.7 s, or 0.8 s to move clients |
+| The node had recovered | 147 | 5.1 s, or 9.2 s while moving clients | 73 | 74 s, or 10.6 s to move clients |
+
+So the node's own threshold has enough hysteresis, but a sibling's health had none. A withdrawal now outlasts it by 10 periods. That is not measured at full size.

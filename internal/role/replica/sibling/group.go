@@ -54,6 +54,8 @@ type Group struct {
 	slowness slownessDetector
 	// health is the result of the last period.
 	health health
+	// unsupportedPeriodCount is that of withdrawalInput.
+	unsupportedPeriodCount int
 	// skipTimer fires at the skipTime of the first held batch.
 	skipTimer     *time.Timer
 	appliedHeight proof.Height

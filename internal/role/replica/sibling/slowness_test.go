@@ -70,20 +70,29 @@ func TestOneGoodSecondDoesNotEndSlowness(t *testing.T) {
 }
 
 func TestConditionsForMovingClients(t *testing.T) {
+	loseSiblings := func(previous Withdrawal, attachedCount, periodCount int) func(*withdrawalInput) {
+		return func(input *withdrawalInput) {
+			input.previous, input.healthyCount, input.attachedCount, input.unsupportedPeriodCount = previous, 0, attachedCount, periodCount
+		}
+	}
 	for name, test := range map[string]struct {
 		edit     func(*withdrawalInput)
 		expected Withdrawal
 	}{
-		"two healthy siblings": {func(*withdrawalInput) {}, MovingClients},
-		"the only sibling":     {func(input *withdrawalInput) { input.healthyCount, input.siblingCount = 1, 1 }, MovingClients},
-		"one of two siblings":  {func(input *withdrawalInput) { input.healthyCount = 1 }, LeftCommitPath},
-		"few connections":      {func(input *withdrawalInput) { input.connectionCount-- }, LeftCommitPath},
-		"recovering":           {func(input *withdrawalInput) { input.wasLastPeriodSlow = false }, LeftCommitPath},
-		"already moving":       {func(input *withdrawalInput) { *input = withdrawalInput{MovingClients, true, false, 1, 2, 0} }, MovingClients},
-		"no healthy sibling":   {func(input *withdrawalInput) { input.previous, input.healthyCount = MovingClients, 0 }, Serving},
-		"recovered":            {func(input *withdrawalInput) { input.previous, input.isSlow = MovingClients, false }, Serving},
+		"two healthy siblings":    {func(*withdrawalInput) {}, MovingClients},
+		"the only sibling":        {func(input *withdrawalInput) { input.healthyCount, input.siblingCount = 1, 1 }, MovingClients},
+		"one of two siblings":     {func(input *withdrawalInput) { input.healthyCount = 1 }, LeftCommitPath},
+		"few connections":         {func(input *withdrawalInput) { input.connectionCount-- }, LeftCommitPath},
+		"recovering":              {func(input *withdrawalInput) { input.wasLastPeriodSlow = false }, LeftCommitPath},
+		"already moving":          {func(input *withdrawalInput) { *input = withdrawalInput{MovingClients, true, false, 1, 2, 0, 2, 0} }, MovingClients},
+		"no healthy sibling":      {loseSiblings(Serving, 2, 1), Serving},
+		"briefly late siblings":   {loseSiblings(MovingClients, 2, maxGracePeriodCount), MovingClients},
+		"briefly late sibling":    {loseSiblings(LeftCommitPath, 1, 1), LeftCommitPath},
+		"lastingly late siblings": {loseSiblings(MovingClients, 2, maxGracePeriodCount+1), Serving},
+		"no attached sibling":     {loseSiblings(MovingClients, 0, 1), Serving},
+		"recovered":               {func(input *withdrawalInput) { input.previous, input.isSlow = MovingClients, false }, Serving},
 	} {
-		input := withdrawalInput{Serving, true, true, 2, 2, MinMovedConnectionCount}
+		input := withdrawalInput{Serving, true, true, 2, 2, MinMovedConnectionCount, 2, 0}
 		test.edit(&input)
 		require.Equal(t, test.expected, input.chooseWithdrawal(), name)
 	}

@@ -11,6 +11,9 @@ const (
 	sampleInterval = 20 * time.Millisecond
 	// healthLifetime is how long a sibling counts as healthy after it has said so.
 	healthLifetime = 4 * minPeriodDuration
+	// maxGracePeriodCount is how many periods a withdrawal outlasts the health of the attached siblings. A sibling near the
+	// threshold changes its health every few periods.
+	maxGracePeriodCount = windowPeriodCount
 	// MinMovedConnectionCount keeps a node ready whose few connections are no load.
 	MinMovedConnectionCount = 8
 )
@@ -33,14 +36,18 @@ type withdrawalInput struct {
 	previous                                    Withdrawal
 	isSlow, wasLastPeriodSlow                   bool
 	healthyCount, siblingCount, connectionCount int
+	// attachedCount includes unhealthy siblings. unsupportedPeriodCount counts the consecutive periods without a healthy one.
+	attachedCount, unsupportedPeriodCount int
 }
 
 // chooseWithdrawal starts to move clients only to at least half of the party's nodes, so that they do not all end up
 // on one, and only while the node still shows its slowness.
 func (input withdrawalInput) chooseWithdrawal() Withdrawal {
 	switch {
-	case !input.isSlow || input.healthyCount == 0:
+	case !input.isSlow || input.attachedCount == 0 || input.unsupportedPeriodCount > maxGracePeriodCount:
 		return Serving
+	case input.healthyCount == 0:
+		return input.previous
 	case input.previous == MovingClients,
 		input.wasLastPeriodSlow && 2*input.healthyCount > input.siblingCount && input.connectionCount >= MinMovedConnectionCount:
 		return MovingClients
@@ -83,21 +90,29 @@ func (group *Group) watchSlowness(ctx context.Context) {
 
 // updateWithdrawal ends a period. It requires the mutex.
 func (group *Group) updateWithdrawal(now time.Time, connectionCount int) {
-	var healthyCount int
+	var healthyCount, attachedCount int
 	var siblingCost time.Duration
 	for id, sibling := range group.links {
 		sendSignal(sibling.healthDue)
-		// A sibling of the previous release reports no health, but detaches itself while it lacks CPU time.
-		isHealthy := !sibling.reportsHealth || sibling.health.isHealthy && now.Sub(sibling.healthTime) <= healthLifetime
-		if !isHealthy || !sibling.isConnected || group.gate.siblings[id].mark != Attached {
+		if !sibling.isConnected || group.gate.siblings[id].mark != Attached {
 			continue
 		}
-		healthyCount++
-		siblingCost = max(siblingCost, sibling.health.replayCost)
+		attachedCount++
+		// A sibling of the previous release reports no health, but detaches itself while it lacks CPU time.
+		if !sibling.reportsHealth || sibling.health.isHealthy && now.Sub(sibling.healthTime) <= healthLifetime {
+			healthyCount++
+			siblingCost = max(siblingCost, sibling.health.replayCost)
+		}
+	}
+	if group.unsupportedPeriodCount++; healthyCount > 0 {
+		group.unsupportedPeriodCount = 0
 	}
 	group.health = group.slowness.endPeriod(siblingCost)
 	previous := group.GetWithdrawal()
-	input := withdrawalInput{previous, group.slowness.isSlow, group.slowness.wasLastPeriodSlow(), healthyCount, len(group.links), connectionCount}
+	input := withdrawalInput{
+		previous: previous, isSlow: group.slowness.isSlow, wasLastPeriodSlow: group.slowness.wasLastPeriodSlow(), connectionCount: connectionCount,
+		healthyCount: healthyCount, attachedCount: attachedCount, siblingCount: len(group.links), unsupportedPeriodCount: group.unsupportedPeriodCount,
+	}
 	if next := input.chooseWithdrawal(); next != previous {
 		group.withdrawal.Store(int32(next))
 		group.changed.Broadcast()
