@@ -1,6 +1,7 @@
 package replay_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -24,6 +25,42 @@ func TestPrefixRowCacheAffectsNoResult(t *testing.T) {
 	for _, maxBytes := range []int{0, 100_000} {
 		require.Equal(t, expected, runPrefixWorkload(t, maxBytes), "MaxPrefixRowBytes=%d", maxBytes)
 	}
+}
+
+// A restart empties the cache of decoded checks, so two nodes evict a plan at different times. The work exceeds the
+// allowance, as above.
+func TestCheckCacheEvictionAffectsNoResult(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, runEvictionWorkload(t, false), runEvictionWorkload(t, true))
+}
+
+// runEvictionWorkload returns the result root of a body that lists one table again before each of several others.
+// Their checks fill the cache, and overflow it only if it still has those of earlier transactions.
+func runEvictionWorkload(t *testing.T, restarts bool) proof.Hash {
+	const largeTableCount, constantLength = 11, 60_000
+	ledger := replaytest.New(t, replaytest.Options{})
+	_, bookings := createBookings(t, ledger, 1000)
+	rule := "YEAR(LEDGER_TIME()) <> LENGTH(CONCAT(contract, '" + strings.Repeat("x", constantLength) + "'))"
+	newAccess := func(schema *table.Schema, id int) txbody.TableAccess {
+		return ledger.NewBody(schema, replaytest.NewInsert(schema, newIntegers(int64(id), 1, 1)...)).Tables[0]
+	}
+	var accesses []txbody.TableAccess
+	for index := range largeTableCount {
+		large := ledger.CreateTable(1, setRule(t, ledger, newBookingSchema(fmt.Sprintf("large%d", index)), policy.InsertCheck, rule))
+		if index < 2 {
+			ledger.CommitWrites(1, large, newAccess(large, 1).Writes...)
+		} else {
+			accesses = append(accesses, newAccess(bookings, index), newAccess(large, 1))
+		}
+	}
+	if restarts {
+		ledger.Restart()
+	}
+	body := ledger.NewBody(bookings)
+	body.Tables = accesses
+	result := ledger.AppendBatch(ledger.SignSubmission(ledger.GetReplica(1), replaytest.NewTransaction(1, body)))
+	ledger.RequireCommitted(result.Outcomes[0])
+	return result.ResultRoot
 }
 
 func createLines(t *testing.T, ledger *replaytest.Ledger) *table.Schema {

@@ -47,9 +47,13 @@ type Runner struct {
 	totals []table.Value
 }
 
+// resultKey does not identify a subquery by its plan: a node may evict and rebuild that within a transaction, and a
+// miss costs work, which must be the same on every node.
 type resultKey struct {
-	query *query
-	key   string
+	schema   *table.Schema
+	kind     CheckKind
+	position int64
+	key      string
 }
 
 // queryFrame has the buffers of the subquery that runs at one depth.
@@ -117,7 +121,7 @@ func (runner *Runner) runQuery(planned *query) (table.Value, error) {
 	}
 	isCached := runner.results != nil && planned.dependsOnlyOnKey
 	if isCached {
-		if result, isKnown := runner.results[resultKey{planned, string(frame.key)}]; isKnown {
+		if result, isKnown := runner.results[runner.newResultKey(planned, frame.key)]; isKnown {
 			return result, nil
 		}
 	}
@@ -128,9 +132,13 @@ func (runner *Runner) runQuery(planned *query) (table.Value, error) {
 	result, err := runner.aggregateRows(planned, frame.rows)
 	clear(frame.rows)
 	if isCached && err == nil {
-		runner.results[resultKey{planned, string(frame.key)}] = result
+		runner.results[runner.newResultKey(planned, frame.key)] = result
 	}
 	return result, err
+}
+
+func (runner *Runner) newResultKey(planned *query, key []byte) resultKey {
+	return resultKey{runner.plan.schema, runner.plan.Kind, planned.node.Value.Int(), string(key)}
 }
 
 var widestUnsignedType = table.Type{Kind: table.TypeBigInt, Unsigned: true}
