@@ -158,3 +158,27 @@ func TestSharedSignaturesSaveAHopAndMessages(t *testing.T) {
 		require.Less(t, count, oldCount)
 	}
 }
+
+// The followers are a majority, but the leader's heartbeats cover only the heights whose signatures it has shared.
+func TestFollowersFormNoCheckpointWithoutTheLeadersSignature(t *testing.T) {
+	t.Parallel()
+	for _, logNodeCount := range []int{3, 5} {
+		w, leader, followers := startSchedule(t, logNodeCount, noDefect)
+		w.commitTransaction(t)
+		height := leader.log.CheckpointHeight()
+		w.filterMessage = func(sender, _ *host, message consensus.Message) verdict {
+			if hasRaftType(message, raftpb.MsgAppResp) || sender == leader && isShare(message) {
+				return drop
+			}
+			return deliver
+		}
+		w.origins[0].enqueueTransaction()
+		w.runFor(time.Second)
+		for _, follower := range followers {
+			require.Greater(t, follower.log.LastHeader().Height, height)
+			require.Equal(t, height, follower.log.CheckpointHeight())
+		}
+		w.filterMessage = nil
+		require.True(t, w.runUntil(time.Second, w.checker.isConverged), w.violation)
+	}
+}
