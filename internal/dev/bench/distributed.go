@@ -100,7 +100,7 @@ func (b *Benchmark) publishPlan(ctx context.Context) (startTime time.Time, _ err
 		return startTime, err
 	}
 	startTime = time.Now().Add(workerStartDelay)
-	return startTime, writeMessage(conn, planMessageName, runPlan{b.options, b.firstGroup, b.groupCount, b.runNumber, startTime})
+	return startTime, writeMessage(ctx, conn, planMessageName, runPlan{b.options, b.firstGroup, b.groupCount, b.runNumber, startTime})
 }
 
 // RunWorker waits for a coordinator's plan and sends the load of the replica node nodeName. Of its own
@@ -135,7 +135,7 @@ func (b *Benchmark) RunWorker(ctx context.Context, nodeName string) (report *Rep
 	defer conn.Close()
 	report = b.buildReport(len(clients), usageSamples)
 	b.checkAnswers(&report.Checks)
-	return report, writeMessage(conn, nodeName, b.buildWorkerResult(startTime, usageSamples))
+	return report, writeMessage(ctx, conn, nodeName, b.buildWorkerResult(startTime, usageSamples))
 }
 
 func (b *Benchmark) adoptPlan(ctx context.Context) (startTime time.Time, _ error) {
@@ -161,7 +161,7 @@ func (b *Benchmark) adoptPlan(ctx context.Context) (startTime time.Time, _ error
 }
 
 // writeMessage commits the chunks in order, so a message is complete once the one without remaining bytes exists.
-func writeMessage(conn *sqlclient.Conn, name string, message any) error {
+func writeMessage(ctx context.Context, conn *sqlclient.Conn, name string, message any) error {
 	var encoded bytes.Buffer
 	if err := gob.NewEncoder(&encoded).Encode(message); err != nil {
 		return err
@@ -170,8 +170,12 @@ func writeMessage(conn *sqlclient.Conn, name string, message any) error {
 	remainingBytes := int64(len(content))
 	for chunk := range slices.Chunk(content, messageChunkBytes) {
 		remainingBytes -= int64(len(chunk))
-		if _, err := conn.Exec("INSERT INTO "+messageTable+" VALUES (?, ?, ?)", name, remainingBytes, chunk); err != nil {
+		err := commitWithRetries(ctx, conn, func() error {
+			_, err := conn.Exec("INSERT INTO "+messageTable+" VALUES (?, ?, ?)", name, remainingBytes, chunk)
 			return err
+		})
+		if err != nil {
+			return fmt.Errorf("write the message %s to %s: %w", name, messageTable, err)
 		}
 	}
 	return nil

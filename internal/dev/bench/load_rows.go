@@ -91,14 +91,23 @@ func (b *Benchmark) loadInParallel(ctx context.Context, transactionCount int64, 
 	return workers.Wait()
 }
 
-// commitLoadedRows inserts tables in one transaction, which it repeats while nothing was committed.
 func commitLoadedRows(ctx context.Context, conn *sqlclient.Conn, tables []tableRows) error {
+	return commitWithRetries(ctx, conn, func() error {
+		for _, rows := range tables {
+			if err := insertRows(conn, rows); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// commitWithRetries calls executeStatements in a transaction, which it repeats for maintenanceTimeout while nothing was committed.
+func commitWithRetries(ctx context.Context, conn *sqlclient.Conn, executeStatements func() error) error {
 	for deadline := time.Now().Add(maintenanceTimeout); ; {
 		_, err := conn.Exec("BEGIN")
-		for _, rows := range tables {
-			if err == nil {
-				err = insertRows(conn, rows)
-			}
+		if err == nil {
+			err = executeStatements()
 		}
 		if err == nil {
 			if _, err = conn.Exec("COMMIT"); err == nil {
