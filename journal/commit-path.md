@@ -107,7 +107,7 @@ One verifier, on a VM with 1.2 to 1.5 of its 4 cores stolen, replayed at two thi
 
 ## The second full cluster
 
-At 1dcc1b5, with the method of [Performance](../docs/reference/performance.md#forty-parties), but one thread per generator and a CPU loop to screen the VMs.
+At 1dcc1b5, with the method of [the later runs](earlier-figures.md#forty-parties), but one thread per generator and a CPU loop to screen the VMs.
 
 The first run, 180 s at 50,000 tx/s, had a p50 of 115, a p99 of 10,224 and 75,307 timeouts. The log's VMs had 0.4 to 1.3 cores stolen, and a raw TCP round trip between them took 6 to 16 at the median and 62 to 85 at the p99.
 A replica VM of the busiest party had one core stolen. We replaced that VM and one log VM, and changed no code. The next run had a p50 of 66 and a p99 of 410.
@@ -172,7 +172,7 @@ The last variant should gain more on a node that lags, where each statement wait
 
 The question: with these changes and cheaper replay, which rate do all 165 nodes sustain within 100, with and without constraints, and how much of the rest is due to the hosts?
 
-At 96b2f1a, and from run C on with the fix below. [Performance](../docs/reference/performance.md#forty-parties) has the results. The order was: steps, A, B, a failed run, faults, C, constraints.
+At 96b2f1a, and from run C on with the fix below. [Earlier figures](earlier-figures.md#forty-parties) has the results. The order was: steps, A, B, a failed run, faults, C, constraints.
 Another start was stopped after a minute, because our list of hosts still lacked the busiest party's verifier.
 
 The failed run, 180 s at 35,000 tx/s, had a p99 of 9 s and 34,611 timeouts. The scrub raised a false `corrupt_state` alarm, and within a minute nearly every party had an outage.

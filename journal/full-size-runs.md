@@ -85,3 +85,37 @@ The machines committed 49,789 and 49,919 tx/s. Rows that join stages add their q
 
 **Question.** Do the checks pass at 50,000 tx/s on the production schema, with constraints and rules, and what are the overall percentiles? Does ranking sources by their timers' lateness
 win back the time on the way to the party? Do the thirteen parties now commit within 11 s?
+
+At b176bf6d, on new VMs: one run of `--constraints --rules` with three steps of 25 s. All checks passed. [Performance](../docs/reference/performance.md#forty-parties) has the overall figures.
+
+| Phase, mean per machine | 10,000 tx/s: half of the machines | 90% | Last | 50,000 tx/s: half | 90% | Last |
+|---|--:|--:|--:|--:|--:|--:|
+| `queue` | 0.1 | 0.2 | 3.5 | 2.5 | 3.0 | 4.3 |
+| `submit` | 4.5 | 5.8 | 7.9 | 6.6 | 7.5 | 8.0 |
+| `distribute` | 1.4 | 2.2 | 2.3 | 3.8 | 4.2 | 14.0 |
+| `replicate` | 3.0 | 3.3 | 3.9 | 5.5 | 6.9 | 12.8 |
+| `send` and `deliver` | 1.4 | 2.7 | 4.5 | 4.1 | 7.6 | 15.2 |
+| `relay` | 1.4 | 6.0 | 10.0 | 3.0 | 8.1 | 30.8 |
+| `propagate` | 30.4 | 40.4 | 42.4 | 30.2 | 40.5 | 42.6 |
+| `replay` | 1.7 | 5.2 | 17.5 | 9.1 | 50.2 | 2,851 |
+| `siblings` | 4.1 | 10.5 | 22.0 | 5.0 | 13.1 | 90.0 |
+| Whole transaction, p50 | 53 | 70 | 106 | 72 | 113 | 5,440 |
+| Whole transaction, p99 | 91 | 229 | 868 | 244 | 1,909 | 8,585 |
+| The floor, p50 and p99 over all machines | 37, 62 | | | 38, 74 | | |
+
+| 50,000 tx/s, median machine | Cores computing | In the kernel | Other processes | Steal (highest) | Share of time with a task waiting for a core | For the disk | Sent, MB/s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Log follower | 0.81 | 0.58 | 1.36 | 0.89 (1.70) | 19% | 3% | 124 |
+| Busiest party's replica node | 2.31 | 0.66 | 1.47 | 0.59 (2.52) | 18% | 2% | 24 |
+| Other replica node | 1.48 | 0.43 | 0.55 | 0.42 (3.04) | 26% | 2% | 0.2 |
+| Verifier | 1.29 | 0.31 | 0.21 | 0.20 (1.79) | 16% | 2% | 0.2 |
+
+- **The way to the party** took 7.1 instead of 10.2 with constraints, and the median machine's p99 fell from 440 to 244. The VMs differ, so this does not isolate the ranking of sources.
+- **The tail is CPU time on starved machines.** The three last machines were one party, all with 1.3 to 2.2 cores of steal time, so no sibling could take their work. The fourth was a node of the busiest party with 2.5,
+  whose siblings had no capacity for its clients. That party sends a quarter of the load, so it sets the overall p99. Moving work cannot fix either; a replica node needs 40 µs per transaction, and 51 to 66 at that party.
+- **A small batch is expensive.** At 10,000 tx/s a replica node already uses 0.9 cores and a verifier 0.7, against 2.0 and 1.7 at 50,000. A straight line leaves about 0.6 and 0.45 cores that do not depend on the rate.
+- **Even at 10,000 tx/s the p99 is 167.** `siblings` and `relay` make each commit wait for the slowest machine of its party: 5.5 at the median machine and 16.5 at the 90th percentile.
+- **Thirteen parties were cut off for 25 s** in a second run, of plain `trade`. They were connected to the log within 2 s in the party that we traced. The first committed 10 s after the network returned, and all 36 reporting nodes after 17.
+  The gap had about 940,000 transactions, so the target was 10 s. They catch up at roughly 100,000 to 130,000 tx/s including the new ones, on machines that they share with their retrying clients.
+- **That run has no checks.** Afterwards the 120 workers wrote their results at once, 65 MB that do not compress. The log nodes sent over 2 GB within 5 s, and one party was stale for a moment. Its workers did not retry
+  error 1290, which they now do. The window admits 16 MiB for all parties, which takes the log's links about a second to send forty times. No run has shown whether that is the cause.
