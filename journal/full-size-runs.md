@@ -112,10 +112,10 @@ At b176bf6d, on new VMs: one run of `--constraints --rules` with three steps of 
 
 - **The way to the party** took 7.1 instead of 10.2 with constraints, and the median machine's p99 fell from 440 to 244. The VMs differ, so this does not isolate the ranking of sources.
 - **The tail is CPU time on starved machines.** The three last machines were one party, all with 1.3 to 2.2 cores of steal time, so no sibling could take their work. The fourth was a node of the busiest party with 2.5,
-  whose siblings had no capacity for its clients. That party sends a quarter of the load, so it sets the overall p99. Moving work cannot fix either; a replica node needs 40 µs per transaction, and 51 to 66 at that party.
+  one of whose siblings already used 3.2 cores. That party sends a quarter of the load, so it sets the overall p99. Moving work cannot fix either; a replica node needs 40 µs per transaction, and 51 to 66 at that party.
 - **A small batch is expensive.** At 10,000 tx/s a replica node already uses 0.9 cores and a verifier 0.7, against 2.0 and 1.7 at 50,000. A straight line leaves about 0.6 and 0.45 cores that do not depend on the rate.
 - **Even at 10,000 tx/s the p99 is 167.** `siblings` and `relay` make each commit wait for the slowest machine of its party: 5.5 at the median machine and 16.5 at the 90th percentile.
 - **Thirteen parties were cut off for 25 s** in a second run, of plain `trade`. They were connected to the log within 2 s in the party that we traced. The first committed 10 s after the network returned, and all 36 reporting nodes after 17.
-  The gap had about 940,000 transactions, so the target was 10 s. They catch up at roughly 100,000 to 130,000 tx/s including the new ones, on machines that they share with their retrying clients.
+  The gap had about 940,000 transactions, so the target was 10 s. They catch up at roughly 90,000 to 130,000 tx/s including the new ones, on machines that they share with their retrying clients.
 - **That run has no checks.** Afterwards the 120 workers wrote their results at once, 65 MB that do not compress. The log nodes sent over 2 GB within 5 s, and one party was stale for a moment. Its workers did not retry
   error 1290, which they now do. The window admits 16 MiB for all parties, which takes the log's links about a second to send forty times. No run has shown whether that is the cause.
