@@ -90,3 +90,16 @@ The traffic has to be captured on VinterDB: Django sends `INSERT ... RETURNING` 
 MariaDB's `tpcc` waits for the warehouse row, which deferred updates avoid. The other two workloads give us no such advantage.
 The shop is 70% reads, whose cost on both servers is mostly socket calls and wake-ups. In `oltp_read_write`, the [model](range-conflicts.md#the-bound) gives 49% aborts for twice MariaDB's rate
 with 5 ms from a read to its position. One transaction in a hundred then needs seven attempts, and MariaDB's p99 has time for three. Meeting that target takes a commit well under a millisecond, or reads that are not validated.
+
+## After the cheaper statement path
+
+Statements became 24 to 47% [cheaper in the process](statement-cost.md), and these workloads gained nothing that exceeds the noise.
+Three alternating runs of 5 s on the 32-core VM, with about 1% steal time or less. `tpcc` has 6 warehouses, and sysbench 200,000 rows. MariaDB ran beside each, six times.
+
+| Workload, connections | 2eb96b3: tx/s | 86b47b33: tx/s | p99 ms | MariaDB on 24 connections: tx/s | p99 ms |
+|---|--:|--:|--:|--:|--:|
+| `tpcc`, 24 | 2,380; 2,272; 2,603 | 2,418; 2,602; 2,645 | 28-30 | 1,690-1,873 | 30-35 |
+| `tpcc`, 36 | 2,869; 3,220; 3,359 | 3,199; 3,315; 3,495 | 34-38 | | |
+| `oltp_read_write`, 48 | 2,965; 3,144; 3,183 | 2,904; 3,377; 3,327 | 52-60 | 2,516-2,893 | 28-32 |
+
+`oltp_read_write` still aborts 43% of its attempts, against MariaDB's 8 to 9%.
