@@ -110,9 +110,7 @@ func (cursor *prefixCursor) readRow() (row state.Row, isFound bool, err error) {
 	timer, skippedCount := cursor.executor.store.StartStallTimer(), 0
 	defer cursor.executor.reportStall(timer)
 	passed := indexGap{cursor.schema.ID, cursor.unread.Index, cursor.unread.Lower, cursor.unread.Upper}
-	if cursor.lastKey != nil {
-		passed.lower = computeSuccessor(cursor.lastKey)
-	}
+	previousKey := cursor.lastKey
 	for !isFound && err == nil && (cursor.iterator != nil || bytes.Compare(cursor.unread.Lower, cursor.unread.Upper) < 0) {
 		switch {
 		case cursor.iterator == nil:
@@ -126,6 +124,9 @@ func (cursor *prefixCursor) readRow() (row state.Row, isFound bool, err error) {
 		}
 	}
 	if err == nil && cursor.gaps != nil && (skippedCount > 1 || time.Since(timer.StartTime) >= cursor.gaps.minScanTime) {
+		if previousKey != nil {
+			passed.lower = computeSuccessor(previousKey)
+		}
 		cursor.gaps.addGap(passed)
 	}
 	return row, isFound, err
@@ -150,8 +151,12 @@ func (cursor *prefixCursor) openIterator() (skippedCount int) {
 }
 
 func (cursor *prefixCursor) closeIterator() {
-	if cursor.iterator != nil {
+	switch {
+	case cursor.iterator == nil:
+	case cursor.executor.isSpeculative():
 		cursor.iterator.Close()
-		cursor.iterator = nil
+	default:
+		cursor.executor.writer.ReleaseIterator(cursor.iterator)
 	}
+	cursor.iterator = nil
 }

@@ -45,9 +45,9 @@ type Iterator struct {
 	pastKeys    *pastKeyFilter
 }
 
-// newIterator scans the table as of height, at which it has counts.versionCount versions.
-func newIterator(counts tableCounts, height proof.Height, schema *table.Schema, bounds Range, includesTombstones bool) *Iterator {
-	iterator := &Iterator{height: height, versionCount: counts.versionCount, includesTombstones: includesTombstones}
+// open scans the table as of height, at which it has counts.versionCount versions. It returns iterator, which must be unused.
+func (iterator *Iterator) open(counts tableCounts, height proof.Height, schema *table.Schema, bounds Range, includesTombstones bool) *Iterator {
+	iterator.height, iterator.versionCount, iterator.includesTombstones = height, counts.versionCount, includesTombstones
 	if counts.versionCount == 0 {
 		return iterator
 	}

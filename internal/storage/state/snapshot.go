@@ -225,7 +225,7 @@ func (snapshot *Snapshot) ScanVersions(id table.ID, bounds Range) *Iterator {
 
 func (snapshot *Snapshot) openIterator(id table.ID, schema *table.Schema, bounds Range, includesTombstones bool) *Iterator {
 	bounds.ignoresSpans = bounds.Index != table.PrimaryIndex && schema != snapshot.catalog.GetSchema(id)
-	iterator := newIterator(snapshot.getCounts(id), snapshot.height, schema, bounds, includesTombstones)
+	iterator := new(Iterator).open(snapshot.getCounts(id), snapshot.height, schema, bounds, includesTombstones)
 	iterator.reader.ctx = snapshot.ctx
 	return iterator
 }

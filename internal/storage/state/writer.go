@@ -44,6 +44,7 @@ type Writer struct {
 	base         *Snapshot
 	previous     []*batchBuffers
 	recentTables [16]recentTable
+	idleIterator *Iterator // May be nil.
 
 	hasWritten, holdsWriteMutex, isSealed bool
 }

@@ -306,7 +306,7 @@ func (writer *Writer) openIterator(id table.ID, schema *table.Schema, bounds Ran
 	}
 	bounds.ignoresSpans = true
 	if writer.isUnchangedSinceBase(target, schema, &bounds) {
-		iterator := newIterator(writer.base.getCounts(id), writer.base.height, schema, bounds, includesTombstones)
+		iterator := writer.acquireIterator().open(writer.base.getCounts(id), writer.base.height, schema, bounds, includesTombstones)
 		iterator.entries.coversIndex = false // Other ranges may have changed.
 		return iterator
 	}
@@ -318,5 +318,23 @@ func (writer *Writer) openIterator(id table.ID, schema *table.Schema, bounds Ran
 		writer.store.setFailure(err)
 		return &Iterator{entries: entryIterator{entrySources: entrySources{err: err}}}
 	}
-	return newIterator(target.getCounts(), writer.height, schema, bounds, includesTombstones)
+	return writer.acquireIterator().open(target.getCounts(), writer.height, schema, bounds, includesTombstones)
+}
+
+// ReleaseIterator closes iterator and reuses it for the next scan, so the caller must drop it. The keys and rows that
+// it has returned stay valid.
+func (writer *Writer) ReleaseIterator(iterator *Iterator) {
+	iterator.Close()
+	unusedKeyBuffer := iterator.keyBuffer
+	*iterator = Iterator{}
+	iterator.keyBuffer, writer.idleIterator = unusedKeyBuffer, iterator
+}
+
+func (writer *Writer) acquireIterator() *Iterator {
+	iterator := writer.idleIterator
+	if iterator == nil {
+		return new(Iterator)
+	}
+	writer.idleIterator = nil
+	return iterator
 }

@@ -110,3 +110,31 @@ func TestKeysWithEqualHashesStayDistinct(t *testing.T) {
 		require.Equal(t, expectedRowCount, store.Snapshot().RowCount(schema.ID))
 	}
 }
+
+func TestReleasedIteratorKeepsItsResultsValid(t *testing.T) {
+	const rowCount, categoryCount = 120, 6
+	store := statetest.Open(t, vfs.NewMem())
+	createTable(t, store)
+	schema := store.Snapshot().Catalog().GetSchema(testTableID)
+	var writes []state.Write
+	for id := range rowCount {
+		writes = append(writes, statetest.NewWrite(schema, id, id%categoryCount, []byte{byte(id)}))
+	}
+	commitWrites(t, store, schema, writes...)
+	writer, err := store.Begin()
+	require.NoError(t, err)
+	defer writer.Abort(state.ErrClosed)
+
+	var expected, actual [][]byte
+	for scan := range 4 * categoryCount {
+		bounds := state.Range{Index: table.IndexID(scan % 2), Lower: encodeCategory(schema, scan%categoryCount), IsReverse: scan%3 == 0}
+		control, reused := store.Snapshot().Scan(testTableID, bounds), writer.Scan(testTableID, schema, bounds)
+		for range 1 + scan%5 { // The scan ends within its range.
+			require.True(t, control.Next() && reused.Next(), "scan=%d", scan)
+			expected, actual = append(expected, control.Key(), control.Row().Data), append(actual, reused.Key(), reused.Row().Data)
+		}
+		control.Close()
+		writer.ReleaseIterator(reused)
+	}
+	require.Equal(t, expected, actual)
+}
