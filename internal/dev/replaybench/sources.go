@@ -185,7 +185,7 @@ func (run *benchmark) appendTrades(ctx context.Context, transactionCount int) (e
 	return errors.Join(err, run.saveGenerator())
 }
 
-func (run *benchmark) measureTrades(ctx context.Context, result *report) error {
+func (run *benchmark) measureTrades(ctx context.Context, result *report) (err error) {
 	if err := run.injectReadLatency(); err != nil {
 		return err
 	}
@@ -202,6 +202,10 @@ func (run *benchmark) measureTrades(ctx context.Context, result *report) error {
 		if err != nil {
 			return err
 		}
+	}
+	if run.options.readCount < 1 { // The number of batches in real time varies, and with it the state digest.
+		result.Storage, err = run.measureStorage(ctx)
+		return err
 	}
 	readsDone := make(chan struct{})
 	return run.followLedger(ctx, unlimitedHeight,
