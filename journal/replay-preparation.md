@@ -38,6 +38,30 @@ The changes in the first five rows of the first table kept the state digest, whi
 We expected 4.5 µs from deriving entries and resolving keys once, and got about 1. The profile is flat: no function of the executor has much more than 0.2 µs of its own, and most of that is a first access to
 memory that another core wrote. Looking rows up in the parallel stage still takes 2.5 µs, signatures 1.2, and reading and hashing the batch 1.3.
 
+## Remaining costs
+
+    replaybench --constraints --rules --rows 300000 --transactions 4000000 --submission-size 5 --batch-size 300 --cache-mib 1024 --reads 0
+
+One profile on four shared cores, with the data on tmpfs, of 15.2 µs of CPU per transaction:
+
+| Part | µs | Largest items |
+|---|--:|---|
+| Serial execution | 4.3 | Unique and foreign keys 0.7, staging rows 0.7, rules 0.7, versions and the conflict window 0.6, confirming prefetched rows 0.5 |
+| Looking rows up in parallel | 2.8 | Cache misses in the hint tables, filters and version log |
+| Committing | 2.3 | Appending and hashing versions 1.4 |
+| Preparing submissions | 2.1 | Signatures 1.0 |
+| Sync points and merges | 1.3 | |
+| Reading and hashing the batch | 1.2 | |
+| Faulting in new heap pages | 0.3 | It was 1.2 in a run of 800,000 transactions with `--cache-mib 4096`, so short runs overstate the total |
+
+Across those parts, SHA-256's compression function takes 1.4 µs and prefetch instructions 0.7. Allocation takes 0.3 and marking under 0.1, so removing the last allocation per transaction would gain little.
+The largest untried step is to hash independent Merkle nodes together, which needs assembly.
+
+*Not adopted:* an open-addressing table instead of the map of the LSM's spaces. The lookup had 0.06 to 0.16 µs in six profiles without it, and 0.06 to 0.09 in three with it.
+
+Two runs of one executable printed different digests, which looked like nondeterministic replay. The load for the timed reads had added one batch or none: at equal heights, nine runs of three executables agreed.
+With `--reads 0` that load no longer starts.
+
 ## The loader
 
     replaybench --constraints --rows 8000000 --transactions 0 --cache-mib 4096

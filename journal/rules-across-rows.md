@@ -73,3 +73,28 @@ A lookup meets the target. A sum does not. On a second machine, the serial stage
 
 With the benchmark's four rules, replaying the `trade` ledger takes 17.6 µs of CPU per transaction, against 16.7 with constraints alone. The serial stage takes 5.0 against 4.2 (`replaybench` on 4 cores, medians of six alternating runs).
 Through SQL the difference is below the noise: one replica node with 4 cores committed a median of 28,300 transactions per second with `--rules` (20,300 to 28,500 in three runs), and 27,600 without (27,100 to 27,700).
+
+### A sum's first read
+
+The executables shared one core at the same time, because alternating runs varied by 50%. These are medians of eight such runs of `BenchmarkRules`, in µs per transaction:
+
+| Change, each on top of the last | Sum of 1.5 rows: serial stage | CPU | Sum of 15 rows: serial stage |
+|---|--:|--:|--:|
+| None | 3.14 | 5.42 | 3.43 |
+| The writer reuses its iterator, and a key's successor is computed only for a gap | 2.91 | 5.10 | 3.41 |
+| *Not adopted:* prefetch instructions for the first cached rows | 2.88 | 5.06 | 3.38 |
+
+The first change won all eight runs with 1.5 rows. In `replaybench --constraints --rules` it lowers the allocations per transaction from 1.08 to 1.02, and its CPU time is within the noise.
+
+**The target of 1 µs is still missed, and we were wrong that the scan is most of a sum's cost.** In a profile with 1.5 rows, the serial stage has 2.8 µs per transaction:
+
+| Part | µs |
+|---|--:|
+| The first read: scanning 0.57, of which 0.18 checks the uncommitted batches, and filling the cache 0.10 | 0.67 |
+| Finding and visiting cached rows, mostly CPU cache misses | 0.34 |
+| Decoding and adding the rows | 0.24 |
+| Keeping the cache current | 0.22 |
+| Splitting index gaps, which slow scans had recorded although the benchmark removes no entry | 0.13 |
+
+So a free scan would leave a sum above the target. In the `trade` ledger all rules with subqueries or totals take 0.7 µs per transaction, half of it for first reads.
+[replay-preparation.md](replay-preparation.md#remaining-costs) ranks the rest.
