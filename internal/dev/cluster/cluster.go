@@ -92,7 +92,7 @@ func Open(options Options) (_ *Cluster, err error) {
 }
 
 func (c *Cluster) prepareNetwork() (err error) {
-	c.Topology, err = resolveTopology(c.DataDirectory, c.options.Topology)
+	c.Topology, err = resolveTopology(c.DataDirectory, c.options.Topology, c.options.PartyLinks)
 	if err != nil {
 		return err
 	}

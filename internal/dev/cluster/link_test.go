@@ -3,6 +3,7 @@ package cluster
 import (
 	"io"
 	"math"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -57,6 +58,23 @@ func TestLinkDelaysAndLimitsAConnection(t *testing.T) {
 	require.EqualValues(t, byteCount, network.CountInboundBytes("a"))
 }
 
+func TestCloseDiscardsDelayedBytes(t *testing.T) {
+	network, _, b := connectThroughProxy(t)
+	network.SetLink([]string{"a"}, Link{RoundTrip: 24 * time.Hour})
+	_, err := b.Write([]byte{1})
+	require.NoError(t, err)
+	closed := make(chan struct{})
+	go func() {
+		network.close()
+		close(closed)
+	}()
+	select {
+	case <-closed:
+	case <-time.After(time.Minute):
+		panic("Network.close waits for the delayed bytes") // The test's cleanup would block too.
+	}
+}
+
 func TestLostPacketsArriveWholeRoundTripsLate(t *testing.T) {
 	network := newNetwork()
 	defer network.close()
@@ -70,10 +88,8 @@ func TestLostPacketsArriveWholeRoundTripsLate(t *testing.T) {
 }
 
 func TestLinkOfAnUnknownPartyIsRefused(t *testing.T) {
-	topology := Topology{PartyCount: 3, ReplicaCount: 1, LogNodeCount: 1, BasePort: 7300}
-	network := &Cluster{Topology: topology, proxies: newNetwork(), options: Options{PartyLinks: map[string]Link{"party4": {}}}}
-	defer network.proxies.close()
-	plans := topology.planNodes()
-	_, err := network.startProxies(plans)
+	directory := t.TempDir()
+	_, err := Open(Options{DataDirectory: directory, PartyLinks: map[string]Link{"party4": {}}})
 	require.ErrorContains(t, err, `party="party4", expected party1 to party3`)
+	require.NoFileExists(t, filepath.Join(directory, topologyFileName), "a second attempt must be able to set --parties")
 }

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 )
 
 const (
@@ -183,8 +185,10 @@ func (n *Network) forwardBytes(r route, source, destination net.Conn) {
 	var err error
 	for next := range queue {
 		// The opposite direction notices a failed destination and closes source.
+		if delay := time.Until(next.deliveryTime); err == nil && delay > 0 {
+			err = notify.Sleep(n.ctx, delay)
+		}
 		if err == nil {
-			time.Sleep(time.Until(next.deliveryTime))
 			err = n.deliverBytes(r, next.data, destination)
 		}
 	}

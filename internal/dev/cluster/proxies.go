@@ -11,6 +11,19 @@ import (
 // remotePeers is the source of the routes of all nodes whose party has no link of its own.
 const remotePeers = "*"
 
+// validatePartyLinks checks each link, and that topology has its party.
+func validatePartyLinks(links map[string]Link, topology Topology) error {
+	plans := topology.planNodes()
+	for _, party := range slices.Sorted(maps.Keys(links)) {
+		if party == "" || !slices.ContainsFunc(plans, func(plan nodePlan) bool { return plan.partyName == party }) {
+			return fmt.Errorf("link of party=%q, expected party1 to party%d", party, topology.PartyCount)
+		} else if err := links[party].validate(); err != nil {
+			return fmt.Errorf("link of %s: %w", party, err)
+		}
+	}
+	return nil
+}
+
 // startProxies returns, by node name, the addresses at which that node dials its proxied peers.
 func (c *Cluster) startProxies(plans []nodePlan) (map[string]map[string]string, error) {
 	nodesByParty := map[string][]string{}
@@ -19,13 +32,7 @@ func (c *Cluster) startProxies(plans []nodePlan) (map[string]map[string]string, 
 		nodesByParty[plan.partyName] = append(nodesByParty[plan.partyName], plan.Name)
 		peerAddresses[plan.Name] = map[string]string{}
 	}
-	for _, party := range slices.Sorted(maps.Keys(c.options.PartyLinks)) {
-		link := c.options.PartyLinks[party]
-		if party == "" || nodesByParty[party] == nil {
-			return nil, fmt.Errorf("link of party=%q, expected party1 to party%d", party, c.Topology.PartyCount)
-		} else if err := link.validate(); err != nil {
-			return nil, fmt.Errorf("link of %s: %w", party, err)
-		}
+	for party, link := range c.options.PartyLinks {
 		link.DipDuration = 0 // Start sets the link again once the network is ready.
 		c.proxies.SetLink(nodesByParty[party], link)
 	}

@@ -78,7 +78,7 @@ func (t Topology) validate() error {
 }
 
 // resolveTopology returns the topology stored in directory, or stores the requested one.
-func resolveTopology(directory string, requested Topology) (Topology, error) {
+func resolveTopology(directory string, requested Topology, links map[string]Link) (Topology, error) {
 	path := filepath.Join(directory, topologyFileName)
 	content, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) {
@@ -87,6 +87,9 @@ func resolveTopology(directory string, requested Topology) (Topology, error) {
 		}
 		topology := requested.WithDefaults(DefaultTopology)
 		if err := topology.validate(); err != nil {
+			return Topology{}, err
+		}
+		if err := validatePartyLinks(links, topology); err != nil {
 			return Topology{}, err
 		}
 		// The addresses become part of the genesis file, so occupied ports are refused first.
@@ -110,6 +113,9 @@ func resolveTopology(directory string, requested Topology) (Topology, error) {
 	requested = requested.WithDefaults(stored.Topology)
 	if requested != stored.Topology {
 		return Topology{}, fmt.Errorf("%s holds a network with %v; for %v choose another --data-dir", directory, stored.Topology, requested)
+	}
+	if err := validatePartyLinks(links, stored.Topology); err != nil {
+		return Topology{}, err
 	}
 	if err := waitForFreePorts(stored.Topology); err != nil {
 		return Topology{}, fmt.Errorf("%w; a node of this network may still be running", err)
