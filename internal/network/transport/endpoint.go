@@ -12,6 +12,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -220,7 +221,7 @@ func (endpoint *Endpoint) Serve(ctx context.Context, listener net.Listener) erro
 		handlers.Go(func() {
 			var handler Handler
 			var releaseSession func()
-			conn, err := endpoint.establish(ctx, endpoint.startTLSServer(&countingSocket{Conn: socket, endpoint: endpoint}), false, func(conn *Conn) (err error) {
+			conn, err := endpoint.establish(ctx, endpoint.startTLSServer(endpoint.wrapSocket(socket)), false, func(conn *Conn) (err error) {
 				if conn.isOpen {
 					if releaseSession, err = endpoint.openSessions.admitSession(conn); err != nil {
 						return errors.Join(err, conn.Send(handshakeKind, []byte(err.Error())))
@@ -306,7 +307,7 @@ func (endpoint *Endpoint) connectSocket(ctx context.Context, peer proof.Node) (n
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", peer.Name, err)
 	}
-	return &countingSocket{Conn: socket, endpoint: endpoint}, nil
+	return endpoint.wrapSocket(socket), nil
 }
 
 func (endpoint *Endpoint) dialDirectly(ctx context.Context, peer proof.Node, service string, mode dialMode) (*Conn, error) {
@@ -436,19 +437,28 @@ func (endpoint *Endpoint) register(conn *Conn, state tls.ConnectionState) (err e
 
 type countingSocket struct {
 	net.Conn
+	stream        io.ReadWriter
 	endpoint      *Endpoint
 	receivedBytes atomic.Uint64
 }
 
+func (endpoint *Endpoint) wrapSocket(socket net.Conn) *countingSocket {
+	wrapped := &countingSocket{Conn: socket, stream: socket, endpoint: endpoint}
+	if !endpoint.isLogNode { // A log node syncs each batch, which wakes the monitor thread anyway.
+		wrapped.stream = newRawStream(socket)
+	}
+	return wrapped
+}
+
 func (socket *countingSocket) Read(buffer []byte) (int, error) {
-	byteCount, err := socket.Conn.Read(buffer)
+	byteCount, err := socket.stream.Read(buffer)
 	socket.endpoint.receivedBytes.Add(uint64(byteCount))
 	socket.receivedBytes.Add(uint64(byteCount))
 	return byteCount, err
 }
 
 func (socket *countingSocket) Write(buffer []byte) (int, error) {
-	byteCount, err := socket.Conn.Write(buffer)
+	byteCount, err := socket.stream.Write(buffer)
 	socket.endpoint.sentBytes.Add(uint64(byteCount))
 	return byteCount, err
 }
