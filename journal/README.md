@@ -18,6 +18,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [format-versions](format-versions.md) | Running two format versions, and activating one safely |
 | | [format-4](format-4.md) | Choices in the specification of format version 4 |
 | | [full-size-runs](full-size-runs.md) | Where the time goes on 166 machines |
+| | [small-batches](small-batches.md) | What a party node spends regardless of the transaction rate |
 | | [operations](operations.md) | Keys, secrets and systemd units that survive a restore |
 | | [fault-suite](fault-suite.md) | Checking the guarantees from the clients' side |
 | | [network-simulation](network-simulation.md) | All roles on a virtual clock, exact repetition, and the reverted fixes that it finds |
