@@ -51,6 +51,11 @@ type Limits struct {
 
 	// MaxPartyMiBPerHour bounds the rate at which one party adds stored bytes, and also its burst.
 	MaxPartyMiBPerHour int `json:"max_party_mib_per_hour,omitzero"`
+
+	// TrustPeriodHours is the time for which a statement of past verifiers can extend a trust anchor.
+	TrustPeriodHours int `json:"trust_period_hours,omitzero"`
+	// BaseMiB is the growth of the parties' stored bytes between two boundaries.
+	BaseMiB int `json:"base_mib,omitzero"`
 }
 
 // BatchOverheadBytes exceeds the size of a batch's header and framing, without a ConfigChange.
@@ -116,6 +121,9 @@ func (limits *Limits) listFields(version uint32) []limitField {
 		{"max_party_node_changes", &limits.MaxPartyNodeChanges, 1, 1000, 1 << 20},
 	}, 2: {
 		{"max_party_mib_per_hour", &limits.MaxPartyMiBPerHour, 1, 128 << 10, 1 << 30},
+	}, 4: {
+		{"trust_period_hours", &limits.TrustPeriodHours, 2, 72, 8760},
+		{"base_mib", &limits.BaseMiB, 1, 2048, 65536},
 	}}
 	return slices.Concat(addedFields[:min(version, FormatVersion)+1]...)
 }
@@ -153,6 +161,14 @@ func (limits Limits) MaxClockSkew() time.Duration {
 
 // GetPartyBytesPerHour returns MaxPartyMiBPerHour in bytes.
 func (limits *Limits) GetPartyBytesPerHour() uint64 { return uint64(limits.MaxPartyMiBPerHour) << 20 }
+
+// TrustPeriod returns TrustPeriodHours as a duration.
+func (limits Limits) TrustPeriod() time.Duration {
+	return time.Duration(limits.TrustPeriodHours) * time.Hour
+}
+
+// GetBaseBytes returns BaseMiB in bytes.
+func (limits *Limits) GetBaseBytes() uint64 { return uint64(limits.BaseMiB) << 20 }
 
 // GetMaxAccessedRowBytes returns the limit on the existing rows that replay looks up for one transaction, from format version 2.
 func (limits *Limits) GetMaxAccessedRowBytes() uint64 {

@@ -20,12 +20,13 @@ const LIMIT_NAMES = [
   'max_batch_transactions', 'submissions_per_second', 'max_clock_skew_milliseconds', 'interval_milliseconds',
   'interval_batches', 'interval_transactions', 'max_party_node_changes',
 ];
-const version2Limit = {
+const laterLimit = {
   validate: defineOptional(uvarint).validate,
   encode: (value) => (value === undefined ? Buffer.alloc(0) : uvarint.encode(value)),
 };
 const Limits = defineStructure({
-  ...Object.fromEntries(LIMIT_NAMES.map((name) => [name, uvarint])), max_party_mib_per_hour: version2Limit,
+  ...Object.fromEntries(LIMIT_NAMES.map((name) => [name, uvarint])),
+  max_party_mib_per_hour: laterLimit, trust_period_hours: laterLimit, base_mib: laterLimit,
 });
 const Node = defineStructure({
   id: uvarint, name: string, role: string, party: uvarint, public_key: key, address: string,
@@ -51,7 +52,7 @@ const Action = {
   validate: Version1Action.validate,
   encode: (value) => (value.set_limits?.max_party_mib_per_hour === undefined
     ? Version1Action.encode(value)
-    : concatenate(Buffer.of(VERSIONED_LIMITS_TAG, 2), Limits.encode(value.set_limits))),
+    : concatenate(Buffer.of(VERSIONED_LIMITS_TAG, value.set_limits.base_mib === undefined ? 2 : 4), Limits.encode(value.set_limits))),
 };
 export const Proposal = defineStructure({ epoch: uvarint, sequence: uvarint, previous_hash: hash, action: Action });
 const Approval = defineStructure({ party: uvarint, signature });
