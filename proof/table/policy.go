@@ -110,6 +110,20 @@ type Policy struct {
 	// Approvers, unless empty, must all vote for each schema change, and the owner has no right of its own. They are in ascending order.
 	Approvers []PartyID
 	Import    ImportGrant
+
+	ConfidentialRules []ConfidentialRule
+	// HidesUnreadableRows is HIDE UNREADABLE ROWS. Replay ignores it.
+	HidesUnreadableRows bool
+
+	// Replay maintains the remaining fields, whatever a command has in them. They keep an unchanged application from writing
+	// a confidential value to a public column.
+
+	// DroppedConfidentialNames are folded names that no column may have, in ascending order.
+	DroppedConfidentialNames []string
+	// NeedsColumnList says that columns may have moved, so an origin refuses an INSERT without a column list.
+	NeedsColumnList bool
+	// HadOtherWriters says that a party other than the owner could write confidential columns of this table, or of an earlier one with its name.
+	HadOtherWriters bool
 }
 
 // GetPermission returns the field for one kind of write.
@@ -146,14 +160,13 @@ func (schema *Schema) GetReferrers() Permission {
 // RestrictsOwner reports whether the policy keeps the owner from changing some rows.
 func (schema *Schema) RestrictsOwner() bool {
 	policy := &schema.Policy
-	return policy.OwnerColumn != 0 || policy.HasChecks() || policy.UpdateColumns.Restricted ||
+	return policy.OwnerColumn != 0 || policy.HasChecks() || policy.UpdateColumns.Restricted || schema.HasConfidentialColumns() ||
 		!policy.GetWriters(WriteUpdate).Allows(schema.Owner) || !policy.GetWriters(WriteDelete).Allows(schema.Owner)
 }
 
 // ProtectsOtherParties reports whether the policy restricts the owner, and other parties may write values.
 func (schema *Schema) ProtectsOtherParties() bool {
-	owner := RestrictTo(schema.Owner)
-	return schema.RestrictsOwner() && (!owner.Includes(schema.Policy.Insert) || !owner.Includes(schema.Policy.GetWriters(WriteUpdate)))
+	return schema.RestrictsOwner() && schema.AllowsOtherWriters()
 }
 
 func (policy Policy) clone() Policy {
@@ -168,6 +181,10 @@ func (policy Policy) clone() Policy {
 	policy.Approvers, policy.Sources = slices.Clone(policy.Approvers), slices.Clone(policy.Sources)
 	for position := range policy.Sources {
 		policy.Sources[position].Columns = slices.Clone(policy.Sources[position].Columns)
+	}
+	policy.ConfidentialRules, policy.DroppedConfidentialNames = slices.Clone(policy.ConfidentialRules), slices.Clone(policy.DroppedConfidentialNames)
+	for index, rule := range policy.ConfidentialRules {
+		policy.ConfidentialRules[index] = rule.clone()
 	}
 	return policy
 }
@@ -261,5 +278,8 @@ func (schema *Schema) finalizePolicy() error {
 	if policy.HasChecks() {
 		schema.policyInputs = schema.BuildPolicyInputs()
 	}
-	return schema.validatePolicySections()
+	if err := schema.validatePolicySections(); err != nil {
+		return err
+	}
+	return schema.finalizeConfidentialRules()
 }

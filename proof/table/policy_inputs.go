@@ -14,7 +14,7 @@ const (
 // result supports only lookups of columns.
 //
 // All text has a binary collation. Otherwise a check could confuse two parties whose names differ in case,
-// or miss a change of a value that must stay the same.
+// or miss a change of a value that must stay the same. A confidential column has Value.GetComparable, or NULL without a cell.
 func (schema *Schema) GetPolicyInputs() *Schema { return schema.policyInputs }
 
 // BuildPolicyInputs returns what GetPolicyInputs would return if the policy had a check.
@@ -23,7 +23,9 @@ func (schema *Schema) BuildPolicyInputs() *Schema {
 	for offset, prefix := range []string{OldInputPrefix, NewInputPrefix} {
 		for _, column := range schema.Columns {
 			input := Column{ID: 2*column.ID + ColumnID(offset), Name: prefix + column.Name, Type: column.Type, Nullable: true, Hidden: column.Hidden}
-			if input.Type.IsCharacterString() {
+			if schema.GetConfidentialRule(column.ID) != nil {
+				input.Type = cellType
+			} else if input.Type.IsCharacterString() {
 				input.Type.Collation = CollationBin
 			}
 			inputs.Columns = append(inputs.Columns, input)

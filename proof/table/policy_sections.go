@@ -113,6 +113,7 @@ var policySections = [...]policySection{
 			policy.Import = ImportGrant{readPartyID(reader), reader.ReadVarint(), reader.ReadString()}
 		},
 	},
+	confidentialRulesSection, confidentialHistorySection,
 }
 
 func newCheckSection(kind WriteKind) policySection {

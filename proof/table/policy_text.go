@@ -33,7 +33,7 @@ func (formatter PolicyFormatter) FormatRules(schema *Schema, defaults Policy) st
 	if policy.UpdateColumns.Restricted {
 		rules = append(rules, "UPDATE COLUMNS ("+formatter.formatColumns(schema, policy.UpdateColumns.Columns)+")")
 	}
-	rules = append(rules, formatter.listChecks(schema)...)
+	rules = append(append(rules, formatter.ListConfidentialRules(schema)...), formatter.listChecks(schema)...)
 	if policy.References != nil {
 		rules = append(rules, "REFERENCES BY "+formatter.FormatPermission(*policy.References))
 	}
@@ -49,6 +49,34 @@ func (formatter PolicyFormatter) FormatRules(schema *Schema, defaults Policy) st
 		rules = append(rules, grant)
 	}
 	return strings.Join(rules, ", ")
+}
+
+// ListConfidentialRules returns the text of each ConfidentialRule, and then HIDE UNREADABLE ROWS if the policy has it.
+func (formatter PolicyFormatter) ListConfidentialRules(schema *Schema) (rules []string) {
+	for _, rule := range schema.Policy.ConfidentialRules {
+		text := "SELECT (" + formatter.formatColumns(schema, rule.Columns) + ") BY "
+		if rule.IsPublic {
+			text += "ALL"
+		} else {
+			text += formatter.formatPartyList(schema, rule.Readers)
+		}
+		if rule.Erasers != nil {
+			text += " ERASE BY " + formatter.formatPartyList(schema, *rule.Erasers)
+		}
+		rules = append(rules, text)
+	}
+	if schema.Policy.HidesUnreadableRows {
+		rules = append(rules, "HIDE UNREADABLE ROWS")
+	}
+	return rules
+}
+
+func (formatter PolicyFormatter) formatPartyList(schema *Schema, list PartyList) string {
+	var names []string
+	if len(list.Columns) > 0 {
+		names = append(names, formatter.formatColumns(schema, list.Columns))
+	}
+	return formatter.formatNames(names, list.Parties)
 }
 
 func (formatter PolicyFormatter) listChecks(schema *Schema) (rules []string) {
@@ -96,8 +124,12 @@ func (formatter PolicyFormatter) FormatPermission(permission Permission) string 
 	if !permission.Restricted {
 		return "ALL"
 	}
-	var names []string
-	for _, id := range permission.Parties {
+	return formatter.formatNames(nil, permission.Parties)
+}
+
+// formatNames returns NONE, or a list of names and then parties.
+func (formatter PolicyFormatter) formatNames(names []string, parties []PartyID) string {
+	for _, id := range parties {
 		if name := formatter.QuoteParty(id); name != "" {
 			names = append(names, name)
 		}

@@ -8,7 +8,7 @@ import (
 
 // An encoded row is a sequence of fields in ascending order of column ID. An inserted row has one for
 // every column of its schema. A delta has the same encoding, with fields for the assigned columns only.
-// A decoded row is a []Value indexed by ordinal.
+// A decoded row is a []Value indexed by ordinal. A confidential column has no field, and decodes to a sealed value.
 
 // AppendRow appends the encoding of values, which must be valid for their columns.
 func (schema *Schema) AppendRow(buffer []byte, values []Value) []byte {
@@ -73,11 +73,18 @@ func (schema *Schema) DecodeColumns(values []Value, row []byte, columns ColumnSe
 			break
 		}
 	}
+	if columns.Intersects(schema.confidentialColumns) {
+		return schema.decodeSealedValues(values, row, columns)
+	}
 	return nil
 }
 
 // DecodeValue decodes one column of a stored row.
 func (schema *Schema) DecodeValue(row []byte, ordinal int) (Value, error) {
+	if column := &schema.Columns[ordinal]; schema.isConfidential(column.ID) {
+		cell, err := schema.DecodeCellValue(row, schema.GetConfidentialRule(column.ID))
+		return column.sealValue(cell), err
+	}
 	value, offset := seekValue(row, 0, &schema.Columns[ordinal])
 	if offset < 0 {
 		return Value{}, schema.newUndecodableColumnError(&schema.Columns[ordinal])
@@ -113,11 +120,11 @@ func seekValue(row []byte, offset int, column *Column) (_ Value, nextOffset int)
 }
 
 // ValidateRow checks an untrusted inserted row and decodes it into values. The row must have a valid
-// field for each column and no other. The error is a *ColumnError or wraps canon.ErrMalformed.
+// field for each column, except the confidential ones, and no other. The error is a *ColumnError or wraps canon.ErrMalformed.
 func (schema *Schema) ValidateRow(values []Value, row []byte) error {
 	_, fieldCount, err := schema.validateFields(values, row, true)
-	if err == nil && fieldCount != len(schema.Columns) {
-		return schema.newMalformedRowError(len(row), fmt.Sprintf("%d fields for %d columns", fieldCount, len(schema.Columns)))
+	if err == nil && fieldCount != len(schema.ordinalsInIDOrder) {
+		return schema.newMalformedRowError(len(row), fmt.Sprintf("%d fields for %d columns", fieldCount, len(schema.ordinalsInIDOrder)))
 	}
 	return err
 }
@@ -137,8 +144,8 @@ func (schema *Schema) validateFields(values []Value, row []byte, allowsPrimaryKe
 			return 0, 0, schema.newMalformedRowError(offset, reasonInvalidField)
 		}
 		ordinal := schema.GetOrdinal(ColumnID(current.tag))
-		if current.tag <= previousTag || current.tag > MaxColumnID || ordinal < 0 {
-			return 0, 0, schema.newMalformedRowError(offset, fmt.Sprintf("column ID %d is unknown or out of order", current.tag))
+		if current.tag <= previousTag || current.tag > MaxColumnID || ordinal < 0 || schema.isConfidential(ColumnID(current.tag)) {
+			return 0, 0, schema.newMalformedRowError(offset, fmt.Sprintf("column ID %d is unknown, confidential or out of order", current.tag))
 		}
 		column := &schema.Columns[ordinal]
 		if !allowsPrimaryKey && schema.IsPrimaryKeyColumn(column.ID) {

@@ -51,7 +51,7 @@ type Column struct {
 	Type          Type
 	Nullable      bool
 	AutoIncrement bool
-	// Hidden marks the generated primary key of a table that was declared without one.
+	// Hidden marks the generated primary key of a table that was declared without one, and a cell column.
 	Hidden bool
 	// Default and OnUpdate are SQL expressions that the origin evaluates. They are empty if absent.
 	Default, OnUpdate string
@@ -128,10 +128,11 @@ type Schema struct {
 	primary Index
 	// ordinalByID maps a column ID to its ordinal, or to -1.
 	ordinalByID []int16
-	// ordinalsInIDOrder lists the ordinals in the order of the row encoding.
-	ordinalsInIDOrder []int
-	policyInputs      *Schema
-	hasPolicySections bool
+	// ordinalsInIDOrder lists the ordinals in the order of the row encoding, which has no confidential column.
+	ordinalsInIDOrder   []int
+	policyInputs        *Schema
+	hasPolicySections   bool
+	confidentialColumns ColumnSet
 }
 
 // HiddenKeyLength is the length in bytes of a hidden primary key.

@@ -95,7 +95,7 @@ func (schema *Schema) finalizeColumns() error {
 			return newSchemaError("AUTO_INCREMENT column %q must be the only one and have an integer type", column.Name)
 		}
 		hasAutoIncrement = hasAutoIncrement || column.AutoIncrement
-		if column.Hidden && (len(schema.Columns) == 1 || !slices.Equal(schema.PrimaryKey, []ColumnID{column.ID}) || !column.Type.Equal(&Type{Kind: TypeBinary, Length: HiddenKeyLength})) {
+		if column.Hidden && !schema.IsCellColumn(column.ID) && (len(schema.Columns) == 1 || !slices.Equal(schema.PrimaryKey, []ColumnID{column.ID}) || !column.Type.Equal(&Type{Kind: TypeBinary, Length: HiddenKeyLength})) {
 			return newSchemaError("hidden column %q must be a binary(%d) primary key beside a visible column", column.Name, HiddenKeyLength)
 		}
 	}

@@ -68,6 +68,8 @@ func (value Value) appendText(buffer []byte, fractionDigits uint8) []byte {
 		return appendFloat(buffer, value.Float64(), 64)
 	case KindString:
 		return append(buffer, value.text...)
+	case KindSealed:
+		return append(buffer, SealedText...)
 	case KindDatetime:
 		timeOfDay := (value.number%microsecondsPerDay + microsecondsPerDay) % microsecondsPerDay
 		return appendClock(append(appendDate(buffer, value.Datetime()), ' '), uint64(timeOfDay), fractionDigits)

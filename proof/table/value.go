@@ -28,6 +28,8 @@ const (
 	KindString   Kind = 6 // character strings (UTF-8), binary strings and JSON text
 	KindDatetime Kind = 7 // DATE, DATETIME and TIMESTAMP: microseconds since 1970-01-01 00:00:00
 	KindTime     Kind = 8 // TIME: signed microseconds
+	// KindSealed is what a decoded row has for a confidential column. No encoding has this kind.
+	KindSealed Kind = 9
 )
 
 // Value is one SQL value. The zero Value is NULL. Two values are == exactly if they have the same
