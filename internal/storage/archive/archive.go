@@ -1,17 +1,20 @@
-// Package archive compresses files that no longer change, and moves them to a directory or an S3 bucket, from which they
-// stay readable at any offset.
+// Package archive keeps immutable objects in a directory or an S3 bucket, and reads their frames. It trusts no stored byte.
 //
-// Sealing PATH writes an object, which is a series of Zstandard frames named after its hash, and the stub PATH.sealed with
-// the size and hash of each frame. The object starts in a local directory. Upload moves it on, so a remote archive that
+// An Object is named after a hash that determines its content, and its owner verifies each frame, so the nodes of a party
+// share it. A sealed File stands for a file of one node: sealing PATH writes an object of Zstandard frames, and the stub PATH.sealed
+// with the size and hash of each. That object starts in a local directory. Upload moves it on, so a remote archive that
 // is slow or down costs only local space.
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,7 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
-	"github.com/vinterhall/vinterdb/internal/base/recent"
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 )
 
 // ErrUnavailable is wrapped by the error of a read or upload during an outage of the archive. A missing or altered
@@ -32,14 +35,21 @@ const (
 	// file of this name holds the URL that has received it.
 	markerName    = "vinterdb-archive"
 	markerContent = "Sealed VinterDB history. Do not change or delete these objects.\n"
+
+	defaultCacheBytes = 64 << 20
+	// indexCacheBytes holds the indexes of 130 million frames. Two billion rows and their index entries have about 100 million.
+	indexCacheBytes = 512 << 20
+	maxPrefetches   = 32
 )
 
 // objectStore is a flat set of immutable objects.
 type objectStore interface {
 	// putObject returns once the object is durable.
 	putObject(ctx context.Context, name string, content *io.SectionReader) error
-	// readObject fills destination. The error wraps fs.ErrNotExist or durable.ErrCorrupt if the object is missing or shorter.
-	readObject(ctx context.Context, name string, destination []byte, offset int64) error
+	// readRange returns fewer than length bytes if the object ends before. The error wraps fs.ErrNotExist if it is missing.
+	readRange(ctx context.Context, name string, offset int64, length int) ([]byte, error)
+	// removeObject succeeds if the object is missing.
+	removeObject(ctx context.Context, name string) error
 }
 
 // Options configures New.
@@ -49,6 +59,8 @@ type Options struct {
 	Directory string
 	// URL is file:///PATH or s3://BUCKET/PREFIX, optionally with the parameters endpoint and region.
 	URL string
+	// CacheBytes bounds the cached frames. It grows on demand, and the default is 64 MiB.
+	CacheBytes int64
 }
 
 // Archive is safe for concurrent use.
@@ -56,20 +68,29 @@ type Archive struct {
 	options Options
 	local   directoryStore
 	remote  objectStore // nil without a URL.
-	frames  recent.Cache[frameKey]
+	// frames has verified content, and indexes has the frameIndex of an object under index 0.
+	frames, indexes *byteCache
 
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	// sealMutex is held shared while an object has no stub yet.
 	sealMutex   sync.RWMutex
 	isFailing   atomic.Bool
-	readSlots   chan struct{}
+	isProbing   atomic.Bool
 	readFailure atomic.Pointer[readFailure]
+	// markerMutex serializes prepareRemote.
+	markerMutex notify.Mutex
+
+	readSlots, prefetchSlots, uploadSlots chan struct{}
 }
 
 // New performs no I/O.
 func New(options Options) (*Archive, error) {
-	archive := &Archive{options: options, local: directoryStore{options.FS, options.Directory}, readSlots: make(chan struct{}, maxRemoteReads)}
+	archive := &Archive{
+		options: options, local: directoryStore{options.FS, options.Directory},
+		frames: newByteCache(cmp.Or(options.CacheBytes, defaultCacheBytes)), indexes: newByteCache(indexCacheBytes),
+		readSlots: make(chan struct{}, maxRemoteReads), prefetchSlots: make(chan struct{}, maxPrefetches), uploadSlots: make(chan struct{}, maxUploads),
+	}
 	if options.URL != "" {
 		remote, err := newRemoteStore(options.FS, options.URL)
 		if err != nil {
@@ -85,7 +106,13 @@ func New(options Options) (*Archive, error) {
 func (archive *Archive) Close() { archive.endLifetime() }
 
 // ClearCache makes the next reads fetch their frames again.
-func (archive *Archive) ClearCache() { archive.frames.Clear() }
+func (archive *Archive) ClearCache() {
+	archive.frames.clear()
+	archive.indexes.clear()
+}
+
+// IsRemote reports whether Options.URL is set.
+func (archive *Archive) IsRemote() bool { return archive.remote != nil }
 
 // IsFailing reports whether the last Upload failed.
 func (archive *Archive) IsFailing() bool { return archive.isFailing.Load() }
@@ -101,8 +128,8 @@ func (archive *Archive) readMarkedURL() string {
 
 // checkMarker also fails if the URL is another name for the local directory, whose marker has other content.
 func (archive *Archive) checkMarker(ctx context.Context) error {
-	content := make([]byte, len(markerContent))
-	if err := archive.readWithTimeout(ctx, markerName, content, 0); err != nil {
+	content, err := archive.readWithTimeout(ctx, markerName, 0, len(markerContent))
+	if err != nil {
 		return newUnavailableError(fmt.Errorf("read %s in %s: %w", markerName, archive.options.URL, err))
 	}
 	if string(content) != markerContent {
@@ -116,6 +143,8 @@ func (archive *Archive) prepareRemote(ctx context.Context) error {
 	putMarker := func(store objectStore, content string) error {
 		return store.putObject(ctx, markerName, io.NewSectionReader(strings.NewReader(content), 0, int64(len(content))))
 	}
+	archive.markerMutex.Lock()
+	defer archive.markerMutex.Unlock()
 	markedURL := archive.readMarkedURL()
 	if markedURL == "" {
 		if err := putMarker(archive.remote, markerContent); err != nil {
@@ -133,13 +162,13 @@ func (archive *Archive) prepareRemote(ctx context.Context) error {
 	return archive.checkMarker(ctx)
 }
 
-func (archive *Archive) listLocalObjects() (objects []string, _ error) {
+func (archive *Archive) listLocalObjects(suffixes ...string) (objects []string, _ error) {
 	names, err := archive.options.FS.List(archive.options.Directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	for _, name := range names {
-		if strings.HasSuffix(name, objectSuffix) {
+		if slices.Contains(suffixes, path.Ext(name)) {
 			objects = append(objects, name)
 		}
 	}
@@ -157,7 +186,7 @@ func (archive *Archive) Upload(ctx context.Context) (err error) {
 		return err
 	}
 	readErr := archive.repeatFailedRead(ctx)
-	names, err := archive.listLocalObjects()
+	names, err := archive.listLocalObjects(objectSuffix, framedSuffix)
 	for ; len(names) > 0 && err == nil; names = names[1:] {
 		err = errors.Join(archive.uploadObject(ctx, names[0]), ctx.Err())
 	}
@@ -166,7 +195,9 @@ func (archive *Archive) Upload(ctx context.Context) (err error) {
 
 func (archive *Archive) uploadObject(ctx context.Context, name string) error {
 	file, err := archive.options.FS.Open(archive.local.getPath(name))
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) { // RemoveObject or PutObject has deleted it.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer file.Close()
@@ -174,21 +205,26 @@ func (archive *Archive) uploadObject(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if err := archive.remote.putObject(ctx, name, io.NewSectionReader(file, 0, info.Size())); err != nil {
+	return archive.moveToRemote(ctx, name, io.NewSectionReader(file, 0, info.Size()))
+}
+
+// moveToRemote uploads content, and then deletes the local object of that name.
+func (archive *Archive) moveToRemote(ctx context.Context, name string, content *io.SectionReader) error {
+	if err := archive.remote.putObject(ctx, name, content); err != nil {
 		return newUnavailableError(fmt.Errorf("upload %s: %w", name, err))
 	}
 	// After an unmount, the object has gone to the mount point.
 	if err := archive.checkMarker(ctx); err != nil {
 		return err
 	}
-	return archive.options.FS.Remove(archive.local.getPath(name))
+	return archive.local.removeObject(ctx, name)
 }
 
-// RemoveUnusedObjects deletes the local objects that no stub under root names. Remote objects are never deleted.
+// RemoveUnusedObjects deletes the local objects of sealed files that no stub under root names. It deletes no remote object.
 func (archive *Archive) RemoveUnusedObjects(root string) error {
 	archive.sealMutex.Lock()
 	defer archive.sealMutex.Unlock()
-	names, err := archive.listLocalObjects()
+	names, err := archive.listLocalObjects(objectSuffix)
 	if len(names) == 0 {
 		return err
 	}
@@ -208,14 +244,14 @@ func (archive *Archive) collectObjectNames(directory string, isUsed map[string]b
 	fileSystem := archive.options.FS
 	names, err := fileSystem.List(directory)
 	for ; len(names) > 0 && err == nil; names = names[1:] {
-		path := fileSystem.PathJoin(directory, names[0])
-		if sealedPath, isStub := strings.CutSuffix(path, durable.SealedSuffix); isStub {
+		entryPath := fileSystem.PathJoin(directory, names[0])
+		if sealedPath, isStub := strings.CutSuffix(entryPath, durable.SealedSuffix); isStub {
 			var file *File
 			if file, err = archive.Open(sealedPath); err == nil {
 				isUsed[file.objectName] = true
 			}
-		} else if info, statErr := fileSystem.Stat(path); statErr == nil && info.IsDir() && names[0] != "lost+found" {
-			err = archive.collectObjectNames(path, isUsed)
+		} else if info, statErr := fileSystem.Stat(entryPath); statErr == nil && info.IsDir() && names[0] != "lost+found" {
+			err = archive.collectObjectNames(entryPath, isUsed)
 		} else if !errors.Is(statErr, fs.ErrNotExist) {
 			err = statErr
 		}

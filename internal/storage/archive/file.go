@@ -107,25 +107,24 @@ func (file *File) ReadAt(destination []byte, offset int64) (length int, _ error)
 // readFrame fetches several frames with one request for a sequential reader.
 func (file *File) readFrame(index int) ([]byte, error) {
 	const readAheadFrames = 8
-	cache := &file.archive.frames
-	if content, found := cache.Get(frameKey{file.objectName, index}); found {
+	cache, name := file.archive.frames, ObjectName(file.objectName)
+	if content, found := cache.get(frameKey{name, index}); found {
 		return content, nil
 	}
 	count := 1
-	if _, isSequential := cache.Get(frameKey{file.objectName, index - 1}); isSequential {
+	if _, isSequential := cache.get(frameKey{name, index - 1}); isSequential {
 		count = min(readAheadFrames, len(file.frames)-index)
 	}
 	frames := file.frames[index : index+count]
-	compressed := make([]byte, frames[count-1].end-frames[0].start)
-	if err := file.archive.readObject(file.objectName, compressed, frames[0].start); err != nil {
+	compressed, err := file.archive.readExactRange(file.archive.lifetime, file.objectName, frames[0].start, int(frames[count-1].end-frames[0].start))
+	if err != nil {
 		return nil, err
 	}
 	var content []byte
-	var err error
 	for distance := count - 1; distance >= 0; distance-- { // Only the error of the first frame counts.
 		content, err = file.decodeFrame(index+distance, compressed[frames[distance].start-frames[0].start:frames[distance].end-frames[0].start])
 		if err == nil {
-			cache.Put(frameKey{file.objectName, index + distance}, content)
+			cache.put(frameKey{name, index + distance}, content)
 		}
 	}
 	return content, err
@@ -145,9 +144,4 @@ func (file *File) decodeFrame(index int, compressed []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: archive object %s frame=%d does not decompress to %d bytes", durable.ErrCorrupt, file.objectName, index, size)
 	}
 	return content, nil
-}
-
-type frameKey struct {
-	objectName string
-	index      int
 }

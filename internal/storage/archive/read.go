@@ -12,10 +12,11 @@ import (
 
 const (
 	readTimeout = 20 * time.Second
-	// After a remote read has failed, others fail at once for retryDelayFactor times its duration. A reader with
-	// another source thus spends at most a tenth of its time on the archive.
+	// After a remote read has failed, others fail at once for retryDelayFactor times its duration, or until the failed
+	// read succeeds. A reader with another source thus spends at most a tenth of its time on the archive.
 	retryDelayFactor = 9
 	minRetryDelay    = time.Second
+	probeInterval    = 100 * time.Millisecond
 	// maxRemoteReads bounds the threads that a network file system can block.
 	maxRemoteReads = 256
 )
@@ -26,31 +27,53 @@ type readFailure struct {
 	retryTime  time.Time
 }
 
-func newLostObjectError(name string, cause error) error {
-	return fmt.Errorf("%w: archive object %s is missing or truncated: %s", durable.ErrCorrupt, name, cause.Error())
-}
+func newMissingObjectError(name string) error { return fmt.Errorf("%w %s", ErrObjectMissing, name) }
 
-// readObject may still write to destination after it has returned an error.
-func (archive *Archive) readObject(name string, destination []byte, offset int64) error {
-	err := archive.local.readObject(archive.lifetime, name, destination, offset)
+// readRange returns fewer than length bytes if the object ends before.
+func (archive *Archive) readRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	data, err := archive.local.readRange(ctx, name, offset, length)
 	if !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return data, err
 	}
 	if archive.remote == nil {
 		if formerURL := archive.readMarkedURL(); formerURL != "" {
-			return newUnavailableError(fmt.Errorf("no URL is configured, but objects were moved to %s", formerURL))
+			return nil, newUnavailableError(fmt.Errorf("no URL is configured, but objects were moved to %s", formerURL))
 		}
-		return newLostObjectError(name, err)
+		return nil, newMissingObjectError(name)
 	}
 	start := time.Now()
 	if failure := archive.readFailure.Load(); failure != nil && start.Before(failure.retryTime) {
-		return failure.err
+		return nil, failure.err
 	}
-	err = archive.readRemoteObject(archive.lifetime, name, destination, offset)
-	if errors.Is(err, ErrUnavailable) {
+	data, err = archive.readRemoteRange(ctx, name, offset, length)
+	if errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
 		archive.readFailure.Store(&readFailure{name, err, time.Now().Add(max(minRetryDelay, retryDelayFactor*time.Since(start)))})
+		if archive.isProbing.CompareAndSwap(false, true) {
+			go archive.probeRemote()
+		}
 	}
-	return err
+	return data, err
+}
+
+func (archive *Archive) readExactRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	data, err := archive.readRange(ctx, name, offset, length)
+	if err == nil && len(data) < length {
+		return nil, fmt.Errorf("%w: archive object %s is truncated: expected %d bytes at offset=%d, actual %d", durable.ErrCorrupt, name, length, offset, len(data))
+	}
+	return data, err
+}
+
+// probeRemote repeats the failed read while it suspends the others.
+func (archive *Archive) probeRemote() {
+	defer archive.isProbing.Store(false)
+	for failure := archive.readFailure.Load(); failure != nil && time.Now().Before(failure.retryTime); failure = archive.readFailure.Load() {
+		select {
+		case <-time.After(probeInterval):
+			_ = archive.repeatFailedRead(archive.lifetime) // Upload reports the outage.
+		case <-archive.lifetime.Done():
+			return
+		}
+	}
 }
 
 // repeatFailedRead returns an error while the object of the last failed read is unavailable. Otherwise reads resume at once.
@@ -59,45 +82,48 @@ func (archive *Archive) repeatFailedRead(ctx context.Context) error {
 	if failure == nil {
 		return nil
 	}
-	if err := archive.readRemoteObject(ctx, failure.objectName, make([]byte, 1), 0); errors.Is(err, ErrUnavailable) {
+	if _, err := archive.readRemoteRange(ctx, failure.objectName, 0, 1); errors.Is(err, ErrUnavailable) {
 		return fmt.Errorf("read %s: %w", failure.objectName, err)
 	}
 	archive.readFailure.CompareAndSwap(failure, nil)
 	return nil
 }
 
-func (archive *Archive) readRemoteObject(ctx context.Context, name string, destination []byte, offset int64) error {
-	err := archive.readWithTimeout(ctx, name, destination, offset)
+func (archive *Archive) readRemoteRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+	data, err := archive.readWithTimeout(ctx, name, offset, length)
 	if err == nil {
-		return nil
+		return data, nil
 	}
-	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, durable.ErrCorrupt) {
-		return newUnavailableError(err)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return nil, newUnavailableError(err)
 	}
 	if markerErr := archive.checkMarker(ctx); markerErr != nil {
-		return markerErr
+		return nil, markerErr
 	}
-	return newLostObjectError(name, err)
+	return nil, newMissingObjectError(name)
 }
 
 // readWithTimeout uses a goroutine, because nothing interrupts a read from a network file system that does not answer.
-func (archive *Archive) readWithTimeout(ctx context.Context, name string, destination []byte, offset int64) error {
+func (archive *Archive) readWithTimeout(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	select {
 	case archive.readSlots <- struct{}{}:
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
+	var data []byte
 	result := make(chan error, 1)
 	go func() {
-		result <- archive.remote.readObject(ctx, name, destination, offset)
+		var err error
+		data, err = archive.remote.readRange(ctx, name, offset, length)
+		result <- err
 		<-archive.readSlots
 	}()
 	select {
 	case err := <-result:
-		return err
+		return data, err
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -42,6 +43,8 @@ func newRemoteStore(fileSystem vfs.FS, text string) (objectStore, error) {
 	return nil, errInvalidURL
 }
 
+const temporarySuffix = ".tmp"
+
 type directoryStore struct {
 	fileSystem vfs.FS
 	directory  string
@@ -55,19 +58,40 @@ func (store directoryStore) putObject(_ context.Context, name string, content *i
 	if err := durable.MakeDirectory(store.fileSystem, store.directory); err != nil {
 		return err
 	}
-	return durable.StreamFile(store.fileSystem, store.getPath(name), func(output io.Writer) error {
-		_, err := io.Copy(output, content)
+	// Several nodes may write one object at once.
+	temporaryPath := store.getPath(name + "." + rand.Text() + temporarySuffix)
+	err := durable.StreamFile(store.fileSystem, temporaryPath, func(output io.Writer) error {
+		_, err := io.CopyBuffer(output, content, make([]byte, 1<<20))
 		return err
 	})
-}
-
-func (store directoryStore) readObject(_ context.Context, name string, destination []byte, offset int64) error {
-	file, err := store.fileSystem.Open(store.getPath(name))
+	if err == nil {
+		err = store.fileSystem.Rename(temporaryPath, store.getPath(name))
+	}
 	if err != nil {
+		_ = store.fileSystem.Remove(temporaryPath) // It may not exist.
 		return err
 	}
+	return durable.SyncDirectory(store.fileSystem, store.directory)
+}
+
+func (store directoryStore) readRange(_ context.Context, name string, offset int64, length int) ([]byte, error) {
+	file, err := store.fileSystem.Open(store.getPath(name))
+	if err != nil {
+		return nil, err
+	}
 	defer file.Close()
-	return durable.ReadAt(file, destination, offset)
+	data := make([]byte, length)
+	if length, err = file.ReadAt(data, offset); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return data[:length], nil
+}
+
+func (store directoryStore) removeObject(_ context.Context, name string) error {
+	if err := store.fileSystem.Remove(store.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 const uploadTimeout = 10 * time.Minute
@@ -123,29 +147,37 @@ func newS3Store(location *url.URL) (objectStore, error) {
 func (store s3Store) putObject(ctx context.Context, name string, content *io.SectionReader) error {
 	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
 	defer cancel()
-	options := minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true}
+	// The signature covers Content-MD5, which the server checks.
+	options := minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true, DisableMultipart: true}
 	_, err := store.client.Client.PutObject(ctx, store.bucket, path.Join(store.prefix, name), content, content.Size(), options)
 	return err
 }
 
-func (store s3Store) readObject(ctx context.Context, name string, destination []byte, offset int64) error {
+func (store s3Store) readRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	var options minio.GetObjectOptions
-	if err := options.SetRange(offset, offset+int64(len(destination))-1); err != nil {
-		return err
+	if err := options.SetRange(offset, offset+int64(length)-1); err != nil {
+		return nil, err
 	}
 	body, info, _, err := store.client.GetObject(ctx, store.bucket, path.Join(store.prefix, name), options)
 	switch refusal := minio.ToErrorResponse(err); {
 	case refusal.Code == minio.NoSuchKey:
-		return fs.ErrNotExist
+		return nil, fs.ErrNotExist
 	case refusal.StatusCode == http.StatusRequestedRangeNotSatisfiable:
-		return fmt.Errorf("%w: the object ends before offset=%d", durable.ErrCorrupt, offset)
+		return nil, nil
 	case err != nil:
-		return err
+		return nil, err
 	}
 	defer body.Close()
-	if info.Size >= 0 && info.Size < int64(len(destination)) {
-		return fmt.Errorf("%w: expected %d bytes at offset=%d, the object has %d", durable.ErrCorrupt, len(destination), offset, info.Size)
+	if info.Size >= 0 {
+		length = int(min(int64(length), info.Size))
 	}
-	_, err = io.ReadFull(body, destination)
-	return err
+	data := make([]byte, length)
+	_, err = io.ReadFull(body, data)
+	return data, err
+}
+
+func (store s3Store) removeObject(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	return store.client.RemoveObject(ctx, store.bucket, path.Join(store.prefix, name), minio.RemoveObjectOptions{})
 }
