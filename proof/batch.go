@@ -17,6 +17,10 @@ type Batch struct {
 	TransactionHashes []Hash
 	// Encoded is the header, then each submission, then the change if there is one.
 	Encoded []byte
+	// AttachedBytes is the sum of the declared lengths of the attachments.
+	AttachedBytes int
+	// encodedWithContents starts with Encoded. It is nil if no attachment has its content.
+	encodedWithContents []byte
 }
 
 // NewBatch builds the successor of previous, which is nil or the zero Header at height 1, from signed
@@ -26,9 +30,10 @@ type Batch struct {
 func NewBatch(membership *Membership, previous *Header, term uint64, timestamp Timestamp, submissions []Submission, change *ConfigChange) *Batch {
 	batch := &Batch{Header: deriveHeader(membership, previous), Submissions: submissions, ConfigChange: change}
 	batch.Header.Term, batch.Header.Timestamp = term, max(timestamp, batch.Header.Timestamp)
-	size, transactionCount := MaxHeaderBytes, 0
+	size, transactionCount := MaxHeaderBytes+countContentBytes(submissions), 0
 	for index := range submissions {
 		size += len(submissions[index].Encoded)
+		batch.AttachedBytes += submissions[index].AttachedBytes
 		transactionCount += len(submissions[index].Transactions)
 	}
 	batch.TransactionHashes = make([]Hash, 0, transactionCount)
@@ -44,8 +49,20 @@ func NewBatch(membership *Membership, previous *Header, term uint64, timestamp T
 	if change != nil {
 		batch.Encoded = change.Append(batch.Encoded)
 	}
+	batch.setEncoding(joinContents(batch.Encoded, submissions), len(batch.Encoded))
 	return batch
 }
+
+// setEncoding takes the encoding of the batch, of encodedSize bytes, followed by the contents of its attachments.
+func (batch *Batch) setEncoding(encodedWithContents []byte, encodedSize int) {
+	batch.Encoded = encodedWithContents[:encodedSize:encodedSize]
+	if len(encodedWithContents) > encodedSize {
+		batch.encodedWithContents = encodedWithContents
+	}
+}
+
+// CountBytes returns what the batch counts toward the limits: its encoding and the declared lengths of its attachments.
+func (batch *Batch) CountBytes() int { return len(batch.Encoded) + batch.AttachedBytes }
 
 // commitContent sets the fields of header that depend on the batch's content.
 func (batch *Batch) commitContent(header *Header) {
@@ -71,9 +88,11 @@ func (batch *Batch) HashSubmissions() []Hash {
 
 // DecodeBatch decodes a batch without copying, hashes each transaction once, and checks that the
 // header commits to exactly this content. The number of allocations is independent of the number of
-// transactions. It checks no signature.
-func DecodeBatch(encoded []byte) (*Batch, error) {
-	batch, err := decodeUncheckedBatch(encoded)
+// transactions without attachments. It checks no signature.
+func DecodeBatch(encoded []byte) (*Batch, error) { return decodeBatch(encoded, false) }
+
+func decodeBatch(encoded []byte, hasContents bool) (*Batch, error) {
+	batch, err := decodeUncheckedBatch(encoded, hasContents)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +107,7 @@ func DecodeBatch(encoded []byte) (*Batch, error) {
 
 // DeriveHeader returns the header of an encoded batch with the hashes of its content, whatever hashes it has.
 func DeriveHeader(encoded []byte) (Header, error) {
-	batch, err := decodeUncheckedBatch(encoded)
+	batch, err := decodeUncheckedBatch(encoded, false)
 	if err != nil {
 		return Header{}, err
 	}
@@ -96,7 +115,7 @@ func DeriveHeader(encoded []byte) (Header, error) {
 	return batch.Header, nil
 }
 
-func decodeUncheckedBatch(encoded []byte) (*Batch, error) {
+func decodeUncheckedBatch(encoded []byte, hasContents bool) (*Batch, error) {
 	decoder := submissionDecoder{input: encoded, reader: canon.NewReader(encoded)}
 	reader := &decoder.reader
 	header, err := readSupportedHeader(reader)
@@ -109,21 +128,27 @@ func decodeUncheckedBatch(encoded []byte) (*Batch, error) {
 			header.Height, canon.ErrMalformed, header.SubmissionCount, header.TransactionCount, reader.Remaining())
 	}
 	batch := &Batch{
-		Header: header, Encoded: encoded,
+		Header:            header,
 		Submissions:       make([]Submission, header.SubmissionCount),
 		TransactionHashes: make([]Hash, header.TransactionCount),
 	}
 	decoder.transactions, decoder.hashes = make([]Transaction, header.TransactionCount), batch.TransactionHashes
+	decoder.rules = header.Rules()
 	transactionCount := 0
 	for index := 0; index < len(batch.Submissions) && reader.Err() == nil; index++ {
 		decoder.read(&batch.Submissions[index])
 		transactionCount += len(batch.Submissions[index].Transactions)
+		batch.AttachedBytes += batch.Submissions[index].AttachedBytes
 	}
 	if !header.ConfigChangeHash.IsZero() {
 		batch.ConfigChange = ReadConfigChange(reader)
 	}
 	if transactionCount != int(header.TransactionCount) {
 		reader.Failf("expected %d transactions, actual %d", header.TransactionCount, transactionCount)
+	}
+	batch.setEncoding(encoded, reader.Offset())
+	if hasContents {
+		readContents(reader, batch.Submissions)
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode batch at height=%d: %w", header.Height, err)
@@ -133,10 +158,10 @@ func decodeUncheckedBatch(encoded []byte) (*Batch, error) {
 
 // CheckLimits checks the size and counts of the batch and of each submission.
 func (batch *Batch) CheckLimits(limits Limits) error {
-	if len(batch.Encoded) > limits.MaxBatchBytes || len(batch.Submissions) > limits.MaxBatchSubmissions ||
+	if batch.CountBytes() > limits.MaxBatchBytes || len(batch.Submissions) > limits.MaxBatchSubmissions ||
 		len(batch.TransactionHashes) > limits.MaxBatchTransactions {
 		return NewInvalidError("batch at height=%d has %d bytes, %d submissions and %d transactions, the maxima are %d, %d and %d",
-			batch.Header.Height, len(batch.Encoded), len(batch.Submissions), len(batch.TransactionHashes),
+			batch.Header.Height, batch.CountBytes(), len(batch.Submissions), len(batch.TransactionHashes),
 			limits.MaxBatchBytes, limits.MaxBatchSubmissions, limits.MaxBatchTransactions)
 	}
 	for index := range batch.Submissions {

@@ -56,7 +56,8 @@ func TestSizeConstantsBoundTheLargestValues(t *testing.T) {
 		User: strings.Repeat("u", proof.MaxUserBytes), IdempotencyKey: make([]byte, proof.MaxIdempotencyKeyBytes),
 	}
 	require.NoError(t, transaction.Validate())
-	require.Equal(t, len(transaction.Append(nil)), transaction.EncodedSize())
+	enclosing := proof.Submission{Transactions: []proof.Transaction{transaction}}
+	require.Equal(t, len(enclosing.Append(nil))-len(new(proof.Submission).Append(nil)), transaction.EncodedSize())
 	require.Less(t, transaction.EncodedSize()-len(transaction.Body), proof.TransactionOverheadBytes)
 
 	submission := proof.Submission{Node: math.MaxUint32, Sequence: math.MaxUint64, PreviousIncarnation: math.MaxUint64, SignedTime: math.MinInt64, Probe: proof.Hash{1}}

@@ -16,6 +16,8 @@ const (
 	prefixMembership   = 0x06
 	prefixLogHead      = 0x07
 	prefixStateDigest  = 0x08
+
+	prefixBodyWithAttachments = 0x0b
 )
 
 // Contexts of signed messages.

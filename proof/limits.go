@@ -16,7 +16,7 @@ type Limits struct {
 	QuorumNumerator   int `json:"quorum_numerator"`
 	QuorumDenominator int `json:"quorum_denominator"`
 
-	// MaxTransactionBytes bounds Transaction.Body.
+	// MaxTransactionBytes bounds Transaction.Body plus CountAttachmentBytes.
 	MaxTransactionBytes  int `json:"max_transaction_bytes"`
 	MaxTransactionReads  int `json:"max_transaction_reads"`
 	MaxTransactionWrites int `json:"max_transaction_writes"`
@@ -30,7 +30,7 @@ type Limits struct {
 	// SchemaStepRows is the number of rows that one step of a backfill or validation processes.
 	SchemaStepRows int `json:"schema_step_rows"`
 
-	// MaxSubmissionBytes and MaxBatchBytes bound the complete encodings.
+	// MaxSubmissionBytes and MaxBatchBytes bound the complete encodings plus the lengths of the attachments.
 	MaxSubmissionBytes        int `json:"max_submission_bytes"`
 	MaxSubmissionTransactions int `json:"max_submission_transactions"`
 	MaxBatchBytes             int `json:"max_batch_bytes"`

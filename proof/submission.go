@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/merkle"
 )
 
@@ -13,8 +14,8 @@ const (
 	SubmissionOverheadBytes = 160
 
 	minimumSubmissionBytes = 78
-	// submissionVersion is the first byte of an encoded submission.
-	submissionVersion = 1
+	// The first byte of an encoded submission says whether one of its transactions has an attachment.
+	tagWithoutAttachments, tagWithAttachments = 1, 2
 )
 
 // FirstSlotSequence starts a node's second sequence, whose submissions the log may hold back without delaying the first.
@@ -42,6 +43,8 @@ type Submission struct {
 	TransactionHashes []Hash
 	TransactionRoot   Hash
 	Encoded           []byte
+	// AttachedBytes is the sum of the declared lengths of the attachments.
+	AttachedBytes int
 }
 
 // SubmissionSummary is a Submission with its transactions replaced by their count and root.
@@ -126,9 +129,22 @@ func (submission *Submission) Sign(membership *Membership, privateKey ed25519.Pr
 	submission.Signature = signMessage(privateKey, summary.buildMessage(membership))
 	size := SubmissionOverheadBytes
 	for index := range submission.Transactions {
-		size += submission.Transactions[index].EncodedSize()
+		size += submission.Transactions[index].EncodedSize() + 1
 	}
+	submission.AttachedBytes = sumAttachedBytes(submission.Transactions)
 	submission.Encoded = submission.Append(make([]byte, 0, size))
+}
+
+func sumAttachedBytes(transactions []Transaction) (byteCount int) {
+	for index := range transactions {
+		byteCount += sumLengths(transactions[index].Attachments)
+	}
+	return byteCount
+}
+
+// CountBytes returns what the submission counts toward the limits: its encoding and the declared lengths of its attachments.
+func (submission *Submission) CountBytes() int {
+	return len(submission.Encoded) + submission.AttachedBytes
 }
 
 func (submission *Submission) hashTransactions(hashes []Hash) {
@@ -141,51 +157,65 @@ func (submission *Submission) hashTransactions(hashes []Hash) {
 // Append appends the canonical encoding, computed from the fields and not from Encoded.
 func (submission *Submission) Append(buffer []byte) []byte {
 	summary := submission.Summarize()
-	buffer = summary.appendPrefix(append(buffer, submissionVersion))
+	tag := byte(tagWithoutAttachments)
+	if sumAttachedBytes(submission.Transactions) > 0 {
+		tag = tagWithAttachments
+	}
+	buffer = summary.appendPrefix(append(buffer, tag))
 	for index := range submission.Transactions {
-		buffer = submission.Transactions[index].Append(buffer)
+		transaction := &submission.Transactions[index]
+		buffer = append(transaction.appendPrefix(buffer, tag == tagWithAttachments), transaction.Body...)
 	}
 	return append(buffer, submission.Signature[:]...)
 }
 
-// CheckLimits checks the encoded size and the transaction count.
+// CheckLimits checks the size and the transaction count.
 func (submission *Submission) CheckLimits(limits Limits) error {
-	if len(submission.Encoded) > limits.MaxSubmissionBytes || len(submission.Transactions) > limits.MaxSubmissionTransactions {
+	if submission.CountBytes() > limits.MaxSubmissionBytes || len(submission.Transactions) > limits.MaxSubmissionTransactions {
 		return NewInvalidError("submission has %d bytes and %d transactions, the maxima are %d and %d",
-			len(submission.Encoded), len(submission.Transactions), limits.MaxSubmissionBytes, limits.MaxSubmissionTransactions)
+			submission.CountBytes(), len(submission.Transactions), limits.MaxSubmissionBytes, limits.MaxSubmissionTransactions)
 	}
 	return nil
 }
 
 // DecodeSubmission decodes and hashes a submission without checking its signature or limits.
-// It accepts exactly the submissions that DecodeBatch accepts.
-func DecodeSubmission(encoded []byte) (Submission, error) {
+// It accepts exactly the submissions that DecodeBatch accepts in a batch of the latest format version.
+func DecodeSubmission(encoded []byte) (Submission, error) { return decodeSubmission(encoded, false) }
+
+func decodeSubmission(encoded []byte, hasContents bool) (Submission, error) {
 	if len(encoded) > 0 && encoded[0] > FormatVersion {
 		return Submission{}, CheckVersion("submission", uint32(encoded[0]))
 	}
 	decoder := submissionDecoder{input: encoded, reader: canon.NewReader(encoded)}
-	var submission Submission
-	decoder.read(&submission)
+	var submissions [1]Submission
+	decoder.read(&submissions[0])
+	if hasContents {
+		readContents(&decoder.reader, submissions[:])
+	}
 	if err := decoder.reader.Finish(); err != nil {
 		return Submission{}, fmt.Errorf("decode submission: %w", err)
 	}
-	return submission, nil
+	return submissions[0], nil
 }
 
 type submissionDecoder struct {
 	input    []byte
 	reader   canon.Reader
 	interner userInterner
-	// transactions and hashes are the unused parts of arrays that a batch's submissions share.
+	rules    format.Rules
+	// transactions, hashes and attachments are the unused parts of arrays that a batch's submissions share.
 	transactions []Transaction
 	hashes       []Hash
+	attachments  []Attachment
 }
 
 func (decoder *submissionDecoder) read(submission *Submission) {
 	reader := &decoder.reader
 	start := reader.Offset()
-	if version := reader.ReadUint8(); version != submissionVersion {
-		reader.Failf("submission version=%d, expected %d", version, submissionVersion)
+	tag := reader.ReadUint8()
+	listsAttachments := tag == tagWithAttachments && decoder.rules.HasAttachments()
+	if tag != tagWithoutAttachments && !listsAttachments {
+		reader.Failf("submission tag=%d is not valid in format version %d", tag, decoder.rules.Version())
 	}
 	submission.Node = NodeID(reader.ReadUvarint32())
 	submission.Incarnation = reader.ReadUint64()
@@ -199,13 +229,18 @@ func (decoder *submissionDecoder) read(submission *Submission) {
 		}
 		submission.Transactions = decoder.transactions[:count:count]
 		for index := range submission.Transactions {
-			submission.Transactions[index].read(reader, &decoder.interner)
+			submission.Transactions[index].read(decoder, listsAttachments)
 		}
 		if reader.Err() != nil {
 			return
 		}
 		submission.hashTransactions(decoder.hashes[:count:count])
 		decoder.transactions, decoder.hashes = decoder.transactions[count:], decoder.hashes[count:]
+	}
+	if listsAttachments {
+		if submission.AttachedBytes = sumAttachedBytes(submission.Transactions); submission.AttachedBytes == 0 {
+			reader.Failf("submission has tag=%d but no attachment", tag)
+		}
 	}
 	submission.TransactionRoot = merkle.ComputeRoot(submission.TransactionHashes)
 	reader.ReadInto(submission.Signature[:])

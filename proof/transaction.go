@@ -11,7 +11,7 @@ import (
 const (
 	MaxUserBytes           = 128
 	MaxIdempotencyKeyBytes = 255
-	// TransactionOverheadBytes exceeds the encoded size of a transaction without its body.
+	// TransactionOverheadBytes exceeds the encoded size of a transaction without its body and its attachments.
 	TransactionOverheadBytes = 40 + MaxUserBytes + MaxIdempotencyKeyBytes
 
 	minimumTransactionBytes = 13
@@ -28,10 +28,11 @@ type Transaction struct {
 	Expiry Timestamp
 	// IdempotencyKey is empty, or has at most MaxIdempotencyKeyBytes.
 	IdempotencyKey []byte
+	Attachments    []Attachment
 	Body           []byte
 }
 
-// TransactionSummary is a Transaction with its body replaced by a hash. Both have the same Hash.
+// TransactionSummary is a Transaction with its body and its attachments replaced by a hash. Both have the same Hash.
 type TransactionSummary struct {
 	Party          PartyID   `json:"party"`
 	Nonce          uint64    `json:"nonce,string"`
@@ -49,6 +50,11 @@ func (transaction *Transaction) Validate() error {
 	if len(transaction.IdempotencyKey) > MaxIdempotencyKeyBytes {
 		return NewInvalidError("idempotency key has %d bytes, the maximum is %d", len(transaction.IdempotencyKey), MaxIdempotencyKeyBytes)
 	}
+	for index := range transaction.Attachments {
+		if transaction.Attachments[index].Length == 0 {
+			return NewInvalidError("attachment at index=%d has length=0", index)
+		}
+	}
 	return nil
 }
 
@@ -56,19 +62,19 @@ func (transaction *Transaction) Validate() error {
 func (transaction *Transaction) Summarize() TransactionSummary {
 	return TransactionSummary{
 		transaction.Party, transaction.Nonce, transaction.User, transaction.Expiry, transaction.IdempotencyKey,
-		merkle.HashWithPrefix(prefixBody, transaction.Body),
+		transaction.hashBody(),
 	}
 }
 
 // Hash returns the transaction hash, which is also its leaf hash in the submission's and the
 // batch's tree. It does not allocate.
 func (transaction *Transaction) Hash() Hash {
-	return transaction.hashEnvelope(merkle.HashWithPrefix(prefixBody, transaction.Body))
+	return transaction.hashEnvelope(transaction.hashBody())
 }
 
 // Hash returns the transaction hash.
 func (summary *TransactionSummary) Hash() Hash {
-	envelope := Transaction{summary.Party, summary.Nonce, summary.User, summary.Expiry, summary.IdempotencyKey, nil}
+	envelope := Transaction{Party: summary.Party, Nonce: summary.Nonce, User: summary.User, Expiry: summary.Expiry, IdempotencyKey: summary.IdempotencyKey}
 	return envelope.hashEnvelope(summary.BodyHash)
 }
 
@@ -85,15 +91,25 @@ func (transaction *Transaction) appendEnvelope(buffer []byte) []byte {
 	return canon.AppendBytes(buffer, transaction.IdempotencyKey)
 }
 
-// Append appends the canonical encoding.
-func (transaction *Transaction) Append(buffer []byte) []byte {
-	return canon.AppendBytes(transaction.appendEnvelope(buffer), transaction.Body)
+// appendPrefix appends all of the canonical encoding but the content of the body.
+func (transaction *Transaction) appendPrefix(buffer []byte, listsAttachments bool) []byte {
+	buffer = transaction.appendEnvelope(buffer)
+	if listsAttachments {
+		buffer = appendAttachments(buffer, transaction.Attachments)
+	}
+	return canon.AppendCount(buffer, len(transaction.Body))
 }
 
-// EncodedSize returns the number of bytes that Append adds.
+// GetMaxSubmittedBytes returns the most that the transaction counts toward Limits.MaxSubmissionBytes. That includes
+// the byte of an empty list of attachments, which it has if another transaction of its submission has an attachment.
+func (transaction *Transaction) GetMaxSubmittedBytes() int {
+	return transaction.EncodedSize() + 1 + sumLengths(transaction.Attachments)
+}
+
+// EncodedSize returns the size of the encoding in a submission without other transactions.
 func (transaction *Transaction) EncodedSize() int {
 	var scratch [TransactionOverheadBytes]byte
-	return len(canon.AppendCount(transaction.appendEnvelope(scratch[:0]), len(transaction.Body))) + len(transaction.Body)
+	return len(transaction.appendPrefix(scratch[:0], len(transaction.Attachments) > 0)) + len(transaction.Body)
 }
 
 // userInterner makes the transactions of one user share one string, so that decoding allocates per
@@ -121,13 +137,17 @@ func (interner *userInterner) intern(name []byte) string {
 	return user
 }
 
-func (transaction *Transaction) read(reader *canon.Reader, interner *userInterner) {
+func (transaction *Transaction) read(decoder *submissionDecoder, listsAttachments bool) {
+	reader := &decoder.reader
 	transaction.Party = PartyID(reader.ReadUvarint32())
 	transaction.Nonce = reader.ReadUint64()
-	transaction.User = interner.intern(reader.ReadBytes())
+	transaction.User = decoder.interner.intern(reader.ReadBytes())
 	transaction.Expiry = Timestamp(reader.ReadVarint())
 	if key := reader.ReadBytes(); len(key) > 0 {
 		transaction.IdempotencyKey = key
+	}
+	if listsAttachments {
+		transaction.Attachments = readAttachments(reader, &decoder.attachments)
 	}
 	transaction.Body = reader.ReadBytes()
 	if err := transaction.Validate(); err != nil {

@@ -155,18 +155,21 @@ func prepareSubmission(submission *proof.Submission, hasValidSignature bool, mem
 		prepared.party, _ = membership.FindParty(node.Party)
 		prepared.bodies = decoder.bodies.Allocate(len(submission.Transactions))
 		for i := range prepared.bodies {
-			prepared.bodies[i] = prepareBody(submission.Transactions[i].Body, &membership.Limits, &decoder.Decoder)
+			prepared.bodies[i] = prepareBody(&submission.Transactions[i], &membership.Limits, &decoder.Decoder)
 		}
 	}
 	return prepared
 }
 
-func prepareBody(encoded []byte, limits *proof.Limits, decoder *txbody.Decoder) preparedBody {
-	if len(encoded) > limits.MaxTransactionBytes {
+func prepareBody(transaction *proof.Transaction, limits *proof.Limits, decoder *txbody.Decoder) preparedBody {
+	if len(transaction.Body)+proof.CountAttachmentBytes(transaction.Attachments) > limits.MaxTransactionBytes {
 		return preparedBody{rejection: newLimitAbort("max_transaction_bytes")}
 	}
+	if !hasValidKinds(transaction.Attachments) {
+		return preparedBody{rejection: newAbort(proof.OutcomeMalformed, "kind of an attachment")}
+	}
 	decoder.MaxReads, decoder.MaxWrites = limits.MaxTransactionReads, limits.MaxTransactionWrites
-	body, err := decoder.Decode(encoded)
+	body, err := decoder.Decode(transaction.Body)
 	_, writeCount := body.CountOperations()
 	switch {
 	case errors.Is(err, txbody.ErrTooManyReads):

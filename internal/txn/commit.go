@@ -19,6 +19,8 @@ type CommitRequest struct {
 	Body           []byte
 	User           string
 	IdempotencyKey string
+	// Attachments have their Content.
+	Attachments []proof.Attachment
 	// RowBytes is the size of the old and new rows of the writes.
 	RowBytes int
 	// Ticket may be nil. Writes are the updates and deletes, and are valid until the transaction's Close.

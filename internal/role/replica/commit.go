@@ -61,8 +61,11 @@ func (r *replica) orderTransaction(ctx context.Context, request txn.CommitReques
 	if err != nil {
 		return txn.CommitResult{}, err
 	}
-	if limit := current.membership.Limits.MaxTransactionBytes; len(request.Body) > limit {
-		return txn.CommitResult{}, fmt.Errorf("%w: %d bytes, the limit is %d", txn.ErrTransactionTooLarge, len(request.Body), limit)
+	if size, limit := len(request.Body)+proof.CountAttachmentBytes(request.Attachments), current.membership.Limits.MaxTransactionBytes; size > limit {
+		return txn.CommitResult{}, fmt.Errorf("%w: %d bytes, the limit is %d", txn.ErrTransactionTooLarge, size, limit)
+	}
+	if len(request.Attachments) > 0 {
+		return txn.CommitResult{}, errors.New("this build does not carry attachments to the log")
 	}
 	sender := r.submitter
 	if scheduled.UsesSlot {
@@ -71,7 +74,7 @@ func (r *replica) orderTransaction(ctx context.Context, request txn.CommitReques
 	commit := &pendingCommit{
 		Transaction: proof.Transaction{
 			Party: r.Party(), Nonce: rand.Uint64(), User: request.User, Expiry: cmp.Or(request.Expiry, current.timestamp.Add(transactionLifetime)),
-			IdempotencyKey: []byte(request.IdempotencyKey), Body: request.Body,
+			IdempotencyKey: []byte(request.IdempotencyKey), Attachments: request.Attachments, Body: request.Body,
 		},
 		Waiter: commitWaiter{sender: sender, needsReceipt: request.NeedsReceipt, wake: make(chan struct{}, 1)},
 	}

@@ -98,7 +98,7 @@ func (simulated *Node) Commit(_ context.Context, request txn.CommitRequest) (txn
 		request.Body = body.AppendEncoding(nil)
 	}
 	ordered := simulated.network.Replay.CommitTransaction(proof.Transaction{
-		Party: simulated.party, User: request.User, IdempotencyKey: []byte(request.IdempotencyKey), Body: request.Body,
+		Party: simulated.party, User: request.User, IdempotencyKey: []byte(request.IdempotencyKey), Attachments: request.Attachments, Body: request.Body,
 	})
 	if simulated.LosesOutcomes.Load() {
 		return txn.CommitResult{}, &txn.UnknownOutcomeError{TransactionHash: ordered.TransactionHash}

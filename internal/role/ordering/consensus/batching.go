@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -86,6 +87,12 @@ func (queued *queuedSubmission) validate(membership *proof.Membership) error {
 	if !found || named.Role == proof.RoleLog || named.PublicKey != sender.PublicKey {
 		return fmt.Errorf("the submission names node=%d, which is not a party node with the key of the sender %s", queued.submission.Node, sender.Name)
 	}
+	if queued.submission.AttachedBytes > 0 && !membership.Rules().HasAttachments() {
+		return fmt.Errorf("the submission has attachments, and the network runs format version %d", membership.Rules().Version())
+	}
+	if !queued.submission.HasAllPayloads() {
+		return errors.New("the submission lacks the content of a payload")
+	}
 	return queued.submission.CheckLimits(membership.Limits)
 }
 
@@ -164,7 +171,7 @@ type BatchContent struct {
 
 // Add appends submission, or reports false if the batch would then exceed limits.
 func (content *BatchContent) Add(submission *proof.Submission, limits *proof.Limits) bool {
-	size, transactionCount := content.size+len(submission.Encoded), content.transactionCount+len(submission.Transactions)
+	size, transactionCount := content.size+submission.CountBytes(), content.transactionCount+len(submission.Transactions)
 	if proof.BatchOverheadBytes+size > limits.MaxBatchBytes || transactionCount > limits.MaxBatchTransactions ||
 		len(content.Submissions) >= limits.MaxBatchSubmissions {
 		return false

@@ -211,7 +211,7 @@ func (tracker *Tracker[Waiter]) takeEntries(limits proof.Limits) []*Entry[Waiter
 	consumedCount := 0
 	for _, entry := range tracker.queue {
 		if entry.state == stateQueued {
-			remainingBytes -= entry.Transaction.EncodedSize()
+			remainingBytes -= entry.Transaction.GetMaxSubmittedBytes()
 			if len(entries) == cap(entries) || (remainingBytes < 0 && len(entries) > 0) {
 				break
 			}
