@@ -82,7 +82,7 @@ func (conn *Conn) Send(kind byte, parts ...[]byte) error {
 	if err := conn.writeFrame(kind, parts); err != nil {
 		return conn.closeOnError("send to", err)
 	}
-	return conn.closeOnError("send to", conn.writer.Flush())
+	return conn.closeOnError("send to", conn.flushFrames())
 }
 
 // Buffer is Send without the flush. It still blocks when the buffer and the socket are full.
@@ -103,7 +103,15 @@ func (conn *Conn) Flush() error {
 	if err := conn.socket.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
 		return conn.closeOnError("send to", err)
 	}
-	return conn.closeOnError("send to", conn.writer.Flush())
+	return conn.closeOnError("send to", conn.flushFrames())
+}
+
+func (conn *Conn) flushFrames() error {
+	err := conn.writer.Flush()
+	if direct, isDirect := conn.socket.(*countingSocket); isDirect && err == nil {
+		return direct.uncork()
+	}
+	return err
 }
 
 func (conn *Conn) writeFrame(kind byte, parts [][]byte) error {
@@ -116,6 +124,9 @@ func (conn *Conn) writeFrame(kind byte, parts [][]byte) error {
 	}
 	if err := conn.socket.SetWriteDeadline(time.Now().Add(sendTimeout)); err != nil {
 		return err
+	}
+	if direct, isDirect := conn.socket.(*countingSocket); isDirect && frameHeaderSize+payloadSize > conn.writer.Available() {
+		direct.cork()
 	}
 	header := binary.BigEndian.AppendUint32(append(conn.writer.AvailableBuffer(), kind), uint32(payloadSize))
 	// bufio.Writer keeps its first error, so the result of the last Write covers all of them.

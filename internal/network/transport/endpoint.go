@@ -12,7 +12,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -433,32 +432,4 @@ func (endpoint *Endpoint) register(conn *Conn, state tls.ConnectionState) (err e
 		delete(connections, conn)
 	}
 	return nil
-}
-
-type countingSocket struct {
-	net.Conn
-	stream        io.ReadWriter
-	endpoint      *Endpoint
-	receivedBytes atomic.Uint64
-}
-
-func (endpoint *Endpoint) wrapSocket(socket net.Conn) *countingSocket {
-	wrapped := &countingSocket{Conn: socket, stream: socket, endpoint: endpoint}
-	if !endpoint.isLogNode { // A log node syncs each batch, which wakes the monitor thread anyway.
-		wrapped.stream = newRawStream(socket)
-	}
-	return wrapped
-}
-
-func (socket *countingSocket) Read(buffer []byte) (int, error) {
-	byteCount, err := socket.stream.Read(buffer)
-	socket.endpoint.receivedBytes.Add(uint64(byteCount))
-	socket.receivedBytes.Add(uint64(byteCount))
-	return byteCount, err
-}
-
-func (socket *countingSocket) Write(buffer []byte) (int, error) {
-	byteCount, err := socket.stream.Write(buffer)
-	socket.endpoint.sentBytes.Add(uint64(byteCount))
-	return byteCount, err
 }
