@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 // maxWaitingReads is the capacity of replica.waitingReads. Further reads wait to enter it.
@@ -12,7 +13,8 @@ const maxWaitingReads = 1024
 
 // waitingRead is a read that began at start, when the node had not confirmed that it is current.
 type waitingRead struct {
-	start time.Time
+	start          time.Time
+	promisedHeight proof.Height
 	// isStale has a capacity of 1, and receives the result of BeginRead.
 	isStale chan bool
 }
@@ -20,12 +22,12 @@ type waitingRead struct {
 // BeginRead returns false once a new snapshot contains every commit that a node of this party has
 // answered, or true if the node is stale. It waits only while the node lags; see package sibling.
 func (r *replica) BeginRead(ctx context.Context) (isStale bool) {
-	start := time.Now()
-	isStale, isDecided := r.decideRead(start)
+	start, promisedHeight := r.siblings.BeginRead()
+	isStale, isDecided := r.decideRead(start, promisedHeight)
 	if isDecided {
 		return isStale
 	}
-	read := waitingRead{start, make(chan bool, 1)}
+	read := waitingRead{start, promisedHeight, make(chan bool, 1)}
 	select {
 	case r.waitingReads <- read:
 	case <-ctx.Done():
@@ -51,7 +53,7 @@ func (r *replica) releaseReads(ctx context.Context) error {
 		case read := <-r.waitingReads:
 			var isStale bool
 			err := r.waitUntil(ctx, func() (isDecided bool) {
-				isStale, isDecided = r.decideRead(read.start)
+				isStale, isDecided = r.decideRead(read.start, read.promisedHeight)
 				return isDecided
 			})
 			read.isStale <- isStale || err != nil
@@ -59,12 +61,16 @@ func (r *replica) releaseReads(ctx context.Context) error {
 	}
 }
 
-func (r *replica) decideRead(readStart time.Time) (isStale, isDecided bool) {
+func (r *replica) decideRead(readStart time.Time, promisedHeight proof.Height) (isStale, isDecided bool) {
 	current := r.applied.Load()
 	if r.isStale(current) {
 		return true, true
 	}
-	return false, r.hasConfirmation(current, current.mark, readStart) && r.hasReport(current, readStart)
+	if current.height >= promisedHeight && r.hasConfirmation(current, current.mark, readStart) && r.hasReport(current, readStart) {
+		return false, true
+	}
+	// What a detached node needs always suffices, also if no sibling answers, or one names a height of another branch.
+	return false, r.hasConfirmation(current, sibling.Detached, readStart)
 }
 
 // hasConfirmation reports whether a node with the given applied state and mark may serve a read that began at readStart.
@@ -72,8 +78,6 @@ func (r *replica) hasConfirmation(current *appliedState, mark sibling.Mark, read
 	return !r.partyNode.Subscriber.GetConfirmedTime(current.height).Before(sibling.GetRequiredConfirmation(mark, readStart))
 }
 
-// hasReport also accepts what a detached node needs, in case no sibling answers.
 func (r *replica) hasReport(current *appliedState, readStart time.Time) bool {
-	return !current.needsReports || r.siblings.HasReport(current.height, r.partyNode.Subscriber.GetConfirmedTime(current.height), readStart) ||
-		r.hasConfirmation(current, sibling.Detached, readStart)
+	return !current.needsReports || r.siblings.HasReport(current.height, r.partyNode.Subscriber.GetConfirmedTime(current.height), readStart)
 }

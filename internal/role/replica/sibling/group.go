@@ -42,8 +42,9 @@ type Group struct {
 	changed      notify.Signal
 	batchApplied notify.Signal
 	withdrawal   atomic.Int32
-	// reports is written under mutex.
+	// reports and promises are written under mutex.
 	reports     atomic.Pointer[reportList]
+	promises    atomic.Pointer[promiseList]
 	reportAdded notify.Signal
 	// reportRequestOffset is the time from startTime to the read that last requested reports.
 	reportRequestOffset atomic.Int64
@@ -56,7 +57,7 @@ type Group struct {
 	health health
 	// unsupportedPeriodCount is that of withdrawalInput.
 	unsupportedPeriodCount int
-	// skipTimer fires at the skipTime of the first held batch.
+	// skipTimer fires when the first held batch may be due, or promises must be requested.
 	skipTimer     *time.Timer
 	appliedHeight proof.Height
 	links         map[proof.NodeID]*link
@@ -75,6 +76,7 @@ func newUnconnectedGroup(config Config) *Group {
 	group := &Group{config: config, gate: gate{siblings: map[proof.NodeID]*progress{}}, links: map[proof.NodeID]*link{}}
 	group.startTime, group.skipTimer = time.Now(), time.NewTimer(0)
 	group.reports.Store(new(reportList))
+	group.promises.Store(new(promiseList))
 	return group
 }
 
@@ -156,12 +158,34 @@ func (group *Group) Hold(height proof.Height, commitCount int, release func()) {
 
 // releaseDue requires the mutex.
 func (group *Group) releaseDue() {
-	if skipTime := group.gate.releaseDue(time.Now()); skipTime.IsZero() {
+	now := time.Now()
+	if dueTime := selectEarlier(group.gate.releaseDue(now), group.requestPromises(now)); dueTime.IsZero() {
 		group.skipTimer.Stop()
 	} else {
-		group.skipTimer.Reset(time.Until(skipTime))
+		group.skipTimer.Reset(dueTime.Sub(now))
 	}
 }
+
+// requestPromises sends a request to each sibling that delays commits, unless the requests of reads do that. It returns the time
+// at which to call it again, or zero. It requires the mutex.
+func (group *Group) requestPromises(now time.Time) (dueTime time.Time) {
+	for id, sibling := range group.links {
+		if node := group.gate.siblings[id]; node == nil || !sibling.isConnected || !sibling.isCurrentRelease || !group.gate.needsPromise(node, now) ||
+			sibling.lastRequest.height >= group.gate.held[len(group.gate.held)-1].height {
+			continue
+		}
+		// Most acknowledgements arrive before this time.
+		requestTime := findLatest(group.gate.held[0].appliedTime, sibling.lastRequest.sendTime).Add(reportRequestInterval)
+		if now.Before(requestTime) {
+			dueTime = selectEarlier(dueTime, requestTime)
+		} else {
+			sendSignal(sibling.requestDue)
+		}
+	}
+	return dueTime
+}
+
+func findLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 // WaitForRelease is Hold for any applied height. Siblings usually acknowledge only to a batch's origins, so
 // it can take MaxCommitDelay, but only once for all heights that are applied when it starts.

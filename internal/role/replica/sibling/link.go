@@ -18,7 +18,8 @@ const serviceName = "sibling/1"
 // Every frame holds the sender's applied height.
 const (
 	frameAcknowledgement byte = iota
-	// frameRequest is also an acknowledgement. The listener answers it with frameReport or frameRefusal.
+	// frameRequest is also an acknowledgement. The listener answers it with frameReport or frameRefusal. From
+	// transport.RevisionFormat4 on, either one promises the request's height.
 	frameRequest
 	frameReport
 	frameRefusal
@@ -36,9 +37,18 @@ type link struct {
 	isConnected                               bool
 	stop                                      context.CancelFunc // nil until Run starts the link
 	// health arrived at healthTime.
-	health        health
-	healthTime    time.Time
-	reportsHealth bool
+	health     health
+	healthTime time.Time
+	// isCurrentRelease says that the sibling reports its health and makes promises.
+	isCurrentRelease bool
+	// lastRequest is zero at the start of a connection.
+	lastRequest request
+}
+
+// request names the height that this node had applied at sendTime.
+type request struct {
+	height   proof.Height
+	sendTime time.Time
 }
 
 func newLink(peer proof.Node) *link {
@@ -62,14 +72,13 @@ func (group *Group) setConnected(sibling *link, isConnected bool) {
 }
 
 func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *link) error {
-	reportsHealth := conn.Revision() >= transport.RevisionFormat4
+	isCurrentRelease := conn.Revision() >= transport.RevisionFormat4
 	group.mutex.Lock()
-	sibling.reportsHealth = reportsHealth
+	sibling.isCurrentRelease, sibling.lastRequest = isCurrentRelease, request{}
 	group.mutex.Unlock()
 	group.setConnected(sibling, true)
 	defer group.setConnected(sibling, false)
-	// requestTimes has one element for each unanswered request.
-	requestTimes, answered := make(chan time.Time, maxOpenRequests), make(chan struct{}, 1)
+	openRequests, answered := make(chan request, maxOpenRequests), make(chan struct{}, 1)
 	directions, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	directions.Go(func() error {
@@ -77,14 +86,17 @@ func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *
 			kind, height, err := group.receiveHeight(conn)
 			if err != nil {
 				return err
-			} else if len(requestTimes) == 0 {
+			} else if len(openRequests) == 0 {
 				return errors.New("a report answers no request")
 			}
-			requestTime := <-requestTimes
+			answeredRequest := <-openRequests
 			if kind == frameReport {
-				group.addReport(report{height, requestTime, time.Now()})
+				group.addReport(report{height, answeredRequest.sendTime, time.Now()})
 			}
-			if len(requestTimes) == maxOpenRequests-1 {
+			if isCurrentRelease && height < answeredRequest.height {
+				group.observePromise(sibling.peer.ID, answeredRequest.height)
+			}
+			if len(openRequests) == maxOpenRequests-1 {
 				sendSignal(answered)
 			}
 		}
@@ -93,7 +105,7 @@ func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *
 		err := group.sendHeight(conn, frameAcknowledgement)
 		for err == nil {
 			var requestDue <-chan struct{}
-			if len(requestTimes) < maxOpenRequests {
+			if len(openRequests) < maxOpenRequests {
 				requestDue = sibling.requestDue
 			}
 			select {
@@ -103,11 +115,11 @@ func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *
 			case <-sibling.acknowledgementDue:
 				err = group.sendHeight(conn, frameAcknowledgement)
 			case <-sibling.healthDue:
-				if reportsHealth {
+				if isCurrentRelease {
 					err = group.sendHeight(conn, frameHealth)
 				}
 			case <-requestDue:
-				requestTimes <- time.Now()
+				openRequests <- group.beginRequest(sibling)
 				err = group.sendHeight(conn, frameRequest)
 			}
 		}
@@ -116,12 +128,30 @@ func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *
 	return directions.Wait()
 }
 
+// beginRequest precedes the frame, whose height can therefore only be higher.
+func (group *Group) beginRequest(sibling *link) request {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	sibling.lastRequest = request{group.appliedHeight, time.Now()}
+	return sibling.lastRequest
+}
+
+func (group *Group) observePromise(node proof.NodeID, height proof.Height) {
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	group.gate.addPromise(node, height, time.Now())
+	group.releaseDue()
+}
+
 func (group *Group) serveSibling(_ context.Context, conn *transport.Conn) error {
 	if conn.Peer().Party != group.config.Self.Party {
 		return fmt.Errorf("node %s belongs to another party", conn.Peer().Name)
 	}
 	for {
-		kind, _, err := group.receiveHeight(conn)
+		kind, height, err := group.receiveHeight(conn)
+		if err == nil && kind == frameRequest && conn.Revision() >= transport.RevisionFormat4 {
+			group.addPromise(height)
+		}
 		switch {
 		case err != nil || kind != frameRequest:
 		case time.Since(group.startTime) <= MaxCommitDelay:
