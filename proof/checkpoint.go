@@ -47,13 +47,13 @@ func ReadLogHead(reader *canon.Reader) LogHead {
 // Hash returns the value for Submission.Probe.
 func (head LogHead) Hash() Hash { return merkle.HashWithPrefix(prefixLogHead, head.Append(nil)) }
 
-func (head LogHead) buildMessage(networkID Hash) []byte {
-	return head.appendSignedFields(beginMessage(contextCheckpoint, networkID, head.Epoch))
+func (head LogHead) buildMessage(signingID Hash) []byte {
+	return head.appendSignedFields(beginMessage(contextCheckpoint, signingID, head.Epoch))
 }
 
 // Sign returns the signature of one log node.
-func (head LogHead) Sign(networkID Hash, node NodeID, privateKey ed25519.PrivateKey) NodeSignature {
-	return NodeSignature{node, signMessage(privateKey, head.buildMessage(networkID))}
+func (head LogHead) Sign(signingID Hash, node NodeID, privateKey ed25519.PrivateKey) NodeSignature {
+	return NodeSignature{node, signMessage(privateKey, head.buildMessage(signingID))}
 }
 
 // VerifySignature checks the signature of one log node of membership.
@@ -61,7 +61,7 @@ func (head LogHead) VerifySignature(membership *Membership, signature NodeSignat
 	if err := membership.checkEpoch(head.Epoch); err != nil {
 		return err
 	}
-	_, err := membership.verifyNodeSignature(RoleLog, head.buildMessage(membership.NetworkID), signature)
+	_, err := membership.verifyNodeSignature(RoleLog, head.buildMessage(membership.GetSigningID()), signature)
 	return err
 }
 
@@ -84,7 +84,7 @@ func (checkpoint Checkpoint) verifySignatures(membership *Membership) error {
 	if len(checkpoint.Signatures) < membership.Majority() {
 		return NewInvalidError("expected at least %d signatures, actual %d", membership.Majority(), len(checkpoint.Signatures))
 	}
-	_, err := membership.verifyNodeSignatures(RoleLog, checkpoint.buildMessage(membership.NetworkID), checkpoint.Signatures)
+	_, err := membership.verifyNodeSignatures(RoleLog, checkpoint.buildMessage(membership.GetSigningID()), checkpoint.Signatures)
 	return err
 }
 

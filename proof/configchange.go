@@ -43,7 +43,9 @@ type ConfigAction struct {
 	ReplaceLogNode *LogNodeReplacement `json:"replace_log_node,omitempty"`
 	SetLimits      *Limits             `json:"set_limits,omitempty"`
 	ActivateFormat *uint32             `json:"activate_format,omitempty"`
-	RecoverFork    *ForkRecovery       `json:"recover_fork,omitempty"`
+	// ChangeBranch replaces RecoverFork from format version 4.
+	RecoverFork  *ForkRecovery `json:"recover_fork,omitempty"`
+	ChangeBranch *ForkRecovery `json:"change_branch,omitempty"`
 }
 
 // PartyAdminKey replaces a party's lost or compromised administration key.
@@ -73,6 +75,14 @@ type ForkRecovery struct {
 	LogNodes        []Node `json:"log_nodes"`
 }
 
+func (change *ForkRecovery) append(buffer []byte) []byte {
+	return AppendNodes(append(canon.AppendUvarint(buffer, change.SurvivingHeight), change.SurvivingRoot[:]...), change.LogNodes)
+}
+
+func readForkRecovery(reader *canon.Reader) *ForkRecovery {
+	return &ForkRecovery{Height(reader.ReadUvarint()), ReadHash(reader), ReadNodes(reader)}
+}
+
 const (
 	tagAdmitParty = iota + 1
 	tagRemoveParty
@@ -83,12 +93,14 @@ const (
 	tagActivateFormat
 	tagRecoverFork
 	tagSetVersionedLimits
+	tagChangeBranch
 )
 
 func (action *ConfigAction) countFields() (count int) {
 	for _, isSet := range []bool{
 		action.AdmitParty != nil, action.RemoveParty != nil, action.SetAdminKey != nil, action.SetPartyNodes != nil,
 		action.ReplaceLogNode != nil, action.SetLimits != nil, action.ActivateFormat != nil, action.RecoverFork != nil,
+		action.ChangeBranch != nil,
 	} {
 		if isSet {
 			count++
@@ -101,6 +113,9 @@ func (action *ConfigAction) countFields() (count int) {
 func (action *ConfigAction) GetFormatVersion() uint32 {
 	if action.SetLimits != nil {
 		return action.SetLimits.getFormatVersion()
+	}
+	if action.ChangeBranch != nil {
+		return 4
 	}
 	return 1
 }
@@ -128,9 +143,9 @@ func (action *ConfigAction) append(buffer []byte) []byte {
 	case action.ActivateFormat != nil:
 		return canon.AppendUvarint(append(buffer, tagActivateFormat), *action.ActivateFormat)
 	case action.RecoverFork != nil:
-		buffer = canon.AppendUvarint(append(buffer, tagRecoverFork), action.RecoverFork.SurvivingHeight)
-		buffer = append(buffer, action.RecoverFork.SurvivingRoot[:]...)
-		return AppendNodes(buffer, action.RecoverFork.LogNodes)
+		return action.RecoverFork.append(append(buffer, tagRecoverFork))
+	case action.ChangeBranch != nil:
+		return action.ChangeBranch.append(append(buffer, tagChangeBranch))
 	}
 	return append(buffer, 0)
 }
@@ -154,7 +169,9 @@ func readConfigAction(reader *canon.Reader) (action ConfigAction) {
 	case tagActivateFormat:
 		action.ActivateFormat = new(reader.ReadUvarint32())
 	case tagRecoverFork:
-		action.RecoverFork = &ForkRecovery{Height(reader.ReadUvarint()), ReadHash(reader), ReadNodes(reader)}
+		action.RecoverFork = readForkRecovery(reader)
+	case tagChangeBranch:
+		action.ChangeBranch = readForkRecovery(reader)
 	default:
 		reader.Failf("unknown configuration action tag=%d", tag)
 	}
@@ -208,14 +225,14 @@ func (change *ConfigChange) Hash() Hash {
 	return merkle.HashWithPrefix(prefixConfigChange, change.Append(nil))
 }
 
-func (change *ConfigChange) buildMessage(networkID Hash) []byte {
+func (change *ConfigChange) buildMessage(signingID Hash) []byte {
 	proposalHash := change.ProposalHash()
-	return append(beginMessage(contextProposal, networkID, change.Epoch), proposalHash[:]...)
+	return append(beginMessage(contextProposal, signingID, change.Epoch), proposalHash[:]...)
 }
 
 // Approve signs the change with the administration key of party and adds the approval.
-func (change *ConfigChange) Approve(networkID Hash, party PartyID, adminKey ed25519.PrivateKey) {
-	change.AddApproval(Approval{party, signMessage(adminKey, change.buildMessage(networkID))})
+func (change *ConfigChange) Approve(signingID Hash, party PartyID, adminKey ed25519.PrivateKey) {
+	change.AddApproval(Approval{party, signMessage(adminKey, change.buildMessage(signingID))})
 }
 
 // AddApproval inserts approval in order, and replaces an earlier one of the same party.

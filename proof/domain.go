@@ -30,15 +30,15 @@ const (
 )
 
 // beginMessage returns the start of every signed message.
-func beginMessage(context string, networkID Hash, epoch Epoch) []byte {
-	return appendMessagePrefix(make([]byte, 0, typicalMessageBytes), context, networkID, epoch)
+func beginMessage(context string, signingID Hash, epoch Epoch) []byte {
+	return appendMessagePrefix(make([]byte, 0, typicalMessageBytes), context, signingID, epoch)
 }
 
 const typicalMessageBytes = 256
 
-func appendMessagePrefix(buffer []byte, context string, networkID Hash, epoch Epoch) []byte {
+func appendMessagePrefix(buffer []byte, context string, signingID Hash, epoch Epoch) []byte {
 	message := canon.AppendString(buffer, context)
-	message = append(message, networkID[:]...)
+	message = append(message, signingID[:]...)
 	return canon.AppendUvarint(message, epoch)
 }
 

@@ -64,7 +64,7 @@ func (evidence *Evidence) Verify(trust *Trust) (*Finding, error) {
 	return verifiers[0](trust)
 }
 
-// verifyCheckpoints checks checkpoints of one epoch against the genesis file and the pin, adds them
+// verifyCheckpoints checks checkpoints of one branch against the genesis file and the pin, adds them
 // to the finding, and returns their memberships.
 func (finding *Finding) verifyCheckpoints(trust *Trust, checkpoints ...*CheckpointProof) ([]*Membership, error) {
 	var memberships []*Membership
@@ -78,6 +78,9 @@ func (finding *Finding) verifyCheckpoints(trust *Trust, checkpoints ...*Checkpoi
 			return nil, err
 		}
 		memberships = append(memberships, membership)
+		if expected, actual := memberships[0].GetSigningID(), membership.GetSigningID(); actual != expected {
+			return nil, NewInvalidError("checkpoints of the branches %s and %s cannot conflict", expected, actual)
+		}
 		finding.Checkpoints = append(finding.Checkpoints, checkpoint.Checkpoint)
 		finding.CheckpointProofs = append(finding.CheckpointProofs, checkpoint)
 	}

@@ -66,7 +66,7 @@ func (evidence *WrongOutcomeEvidence) verify(trust *Trust) (*Finding, error) {
 	if err := cmp.Or(header.Verify(statement.LastHeight, statement.LogRoot), evidence.Result.Verify(statement)); err != nil {
 		return nil, err
 	}
-	message := buildAttestationMessage(trust.NetworkID(), &receipt.Header, receipt.Result)
+	message := buildAttestationMessage(membership, &receipt.Header, receipt.Result)
 	node, err := membership.verifyNodeSignature(RoleReplica, message, evidence.Receipt.Attestation.NodeSignature)
 	switch {
 	case err == nil:

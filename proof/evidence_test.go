@@ -186,7 +186,7 @@ func TestWrongStatementNamesOnlyDissentingVerifier(t *testing.T) {
 		dissent := agreed.Statement
 		edit(&dissent)
 		return proof.Evidence{WrongStatement: &proof.WrongStatementEvidence{
-			Statement: log.history.ProveMembership(agreed), Dissent: dissent.Sign(log.history.Latest().NetworkID, 9, prooftest.DeriveKey(keyName)),
+			Statement: log.history.ProveMembership(agreed), Dissent: dissent.Sign(log.history.Latest().GetSigningID(), 9, prooftest.DeriveKey(keyName)),
 		}}
 	}
 	requireRefused := func(evidence proof.Evidence, expectedError string) {

@@ -112,9 +112,9 @@ func (log *testLog) newAdmission() proof.ConfigAction {
 }
 
 func (log *testLog) newRecovery() proof.ConfigAction {
-	return proof.ConfigAction{RecoverFork: &proof.ForkRecovery{
+	return log.history.Latest().NewBranchAction(proof.ForkRecovery{
 		SurvivingHeight: log.getHeight(), SurvivingRoot: log.logTree.Root(), LogNodes: log.history.Latest().LogNodes,
-	}}
+	})
 }
 
 func (log *testLog) signCheckpoint() proof.Checkpoint {

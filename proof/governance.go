@@ -105,7 +105,7 @@ func (membership *Membership) CountRequiredApprovals(change *ConfigChange) int {
 
 // VerifyApprovals checks every approval that change has, but not whether there are enough.
 func (membership *Membership) VerifyApprovals(change *ConfigChange) error {
-	message := change.buildMessage(membership.NetworkID)
+	message := change.buildMessage(membership.GetSigningID())
 	for index, approval := range change.Approvals {
 		party, found := membership.FindParty(approval.Party)
 		switch own := change.Action.SetPartyNodes; {
@@ -219,9 +219,8 @@ func (membership *Membership) applyAction(action *ConfigAction) error {
 		}
 		membership.FormatVersion = *action.ActivateFormat
 		membership.Limits = membership.Limits.ConvertToVersion(membership.FormatVersion)
-	case action.RecoverFork != nil:
-		membership.Epoch++
-		membership.LogNodes = slices.Clone(action.RecoverFork.LogNodes)
+	case action.GetBranchChange() != nil:
+		return membership.startBranch(action)
 	}
 	return nil
 }

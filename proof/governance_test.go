@@ -149,7 +149,7 @@ func TestPartyCannotTakeOverOtherIdentities(t *testing.T) {
 
 	change, err := log.history.Latest().Propose(log.newRotation(1))
 	require.NoError(t, err)
-	change.Approve(log.history.Latest().NetworkID, 1, prooftest.DeriveKey("party1"))
+	change.Approve(log.history.Latest().GetSigningID(), 1, prooftest.DeriveKey("party1"))
 	_, err = log.history.Latest().Apply(change)
 	require.ErrorContains(t, err, "cannot approve the nodes of party=2")
 }
@@ -169,7 +169,7 @@ func TestPartyWithTwoVerifiersCountsOnce(t *testing.T) {
 	forged := proof.StatementProof{KeyChanges: proof.KeyChanges{*log.approveAction(proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: 3, Nodes: nodes}})}}
 	forged.Statement = log.signStatement().Statement
 	for _, node := range nodes {
-		forged.Signatures = append(forged.Signatures, forged.Sign(log.history.Latest().NetworkID, node.ID, prooftest.DeriveKey(node.Name)).NodeSignature)
+		forged.Signatures = append(forged.Signatures, forged.Sign(log.history.Latest().GetSigningID(), node.ID, prooftest.DeriveKey(node.Name)).NodeSignature)
 	}
 	_, err := log.history.NewTrust().VerifyStatement(&forged)
 	require.ErrorContains(t, err, "party=3 signed twice")
@@ -196,7 +196,7 @@ func TestDocumentsVerifyAfterRandomGovernance(t *testing.T) {
 			_, err = pinned.VerifyReceipt(encoded)
 			require.NoError(t, err, "seed=%d", seed)
 			summary := batch.Submissions[0].Summarize()
-			_, party, err := trust.VerifySubmission(&summary, batch.Header.Epoch, log.history.ProveNodeKey(log.getHeight(), summary.Node))
+			_, party, err := trust.VerifySubmission(&summary, batch.Header.Epoch, log.history.ProveNodeKey(log.getHeight(), summary.Node), log.history.Latest())
 			require.NoError(t, err, "seed=%d", seed)
 			require.Equal(t, log.getReplica().Party, party.ID)
 		}
@@ -209,7 +209,7 @@ func TestRotationVerifiesAfterAdminKeyReplacement(t *testing.T) {
 	change := log.approveAction(log.newRotation(0))
 	_, err := log.history.Latest().Apply(change)
 	require.ErrorContains(t, err, "signature does not match")
-	change.Approve(log.history.Latest().NetworkID, 1, adminKey)
+	change.Approve(log.history.Latest().GetSigningID(), 1, adminKey)
 	log.appendBatch(change)
 	_, err = log.history.NewTrust().VerifyReceipt(encodeReceipt(t, log.newReceiptSource(1, false), 0))
 	require.NoError(t, err)

@@ -64,7 +64,7 @@ func (history *MembershipHistory) Apply(height Height, change *ConfigChange) (*M
 	if height == 0 || history.countChangesBelow(height) != len(history.changes) {
 		return nil, NewInvalidError("configuration change at height=%d does not follow the previous change", height)
 	}
-	if recovery := change.Action.RecoverFork; recovery != nil && recovery.SurvivingHeight != height-1 {
+	if recovery := change.Action.GetBranchChange(); recovery != nil && recovery.SurvivingHeight != height-1 {
 		return nil, NewInvalidError("fork recovery with surviving_height=%d is at height=%d", recovery.SurvivingHeight, height)
 	}
 	membership, err := history.Latest().Apply(change)

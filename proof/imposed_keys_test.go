@@ -16,7 +16,7 @@ func TestKeyIsImposedUnlessItsPartyApproves(t *testing.T) {
 		party := membership.Parties[len(membership.Parties)-1]
 		change := log.approveAction(proof.ConfigAction{SetAdminKey: &proof.PartyAdminKey{Party: party.ID, AdminKey: proof.GetPublicKey(prooftest.DeriveKey("replacement"))}})
 		if !isImposed {
-			change.Approve(membership.NetworkID, party.ID, prooftest.DeriveKey(party.Name)) // It is beyond the quorum that proofs keep.
+			change.Approve(membership.GetSigningID(), party.ID, prooftest.DeriveKey(party.Name)) // It is beyond the quorum that proofs keep.
 		}
 		log.appendBatch(change)
 		log.appendBatch(nil)

@@ -41,7 +41,7 @@ func (history *MembershipHistory) ProveForeignCheckpoint(checkpoint Checkpoint) 
 	}
 	for count := range len(history.changes) + 1 {
 		if count > 0 {
-			if action := &history.changes[count-1].Change.Action; action.ReplaceLogNode == nil && action.RecoverFork == nil {
+			if action := &history.changes[count-1].Change.Action; action.ReplaceLogNode == nil && action.GetBranchChange() == nil {
 				continue
 			}
 		}

@@ -27,6 +27,7 @@ type Membership struct {
 	// quorumSequence and quorumChain identify the newest change that a quorum approved.
 	quorumSequence uint64
 	quorumChain    *quorumLink
+	branch         *branchLink
 	// partySequences holds the Sequence of each party's newest SetPartyNodes change.
 	partySequences map[PartyID]uint64
 	highestPartyID PartyID
@@ -46,6 +47,7 @@ func NewMembership(genesis *Genesis) (*Membership, error) {
 		NetworkID: networkID, Epoch: 1, FormatVersion: genesis.Version, Limits: genesis.Limits,
 		LogNodes: slices.Clone(genesis.LogNodes), Hash: networkID,
 		quorumChain: &quorumLink{hash: networkID}, partySequences: map[PartyID]uint64{},
+		branch:            &branchLink{id: networkID, epoch: 1, signingID: networkID},
 		signatureVerifier: cmp.Or[SignatureVerifier](genesis.SignatureVerifier, standardSignatureVerifier{}),
 	}
 	for _, party := range genesis.Parties {

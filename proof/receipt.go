@@ -93,9 +93,10 @@ type VerifiedBatch struct {
 	AttesterParty string
 }
 
-func buildAttestationMessage(networkID Hash, header *Header, result ResultLeaf) []byte {
+// buildAttestationMessage takes a membership of the header's epoch or of a later one.
+func buildAttestationMessage(covering *Membership, header *Header, result ResultLeaf) []byte {
 	headerHash := header.Hash()
-	return result.Append(append(beginMessage(contextResult, networkID, header.Epoch), headerHash[:]...))
+	return result.Append(append(beginMessage(contextResult, covering.findBranchAt(header.Epoch).signingID, header.Epoch), headerHash[:]...))
 }
 
 func (receipt *Receipt) getOutcome() (Outcome, error) {
@@ -145,7 +146,7 @@ func (batch *ReceiptBatch) verifyBatch(trust *Trust, outcomesRoot Hash) (*Verifi
 	if err := batch.Verify(batch.Checkpoint.Height, batch.Checkpoint.Root); err != nil {
 		return nil, err
 	}
-	_, err := trust.VerifyCheckpoint(&batch.Checkpoint)
+	covering, err := trust.VerifyCheckpoint(&batch.Checkpoint)
 	if err != nil {
 		return nil, err
 	}
@@ -157,7 +158,7 @@ func (batch *ReceiptBatch) verifyBatch(trust *Trust, outcomesRoot Hash) (*Verifi
 	case (batch.Attestation == nil) == (batch.Countersigned == nil):
 		err = NewInvalidError(`expected exactly one of the members "attestation" and "countersigned"`)
 	case batch.Attestation != nil:
-		err = batch.verifyAttestation(trust, verified)
+		err = batch.verifyAttestation(trust, covering, verified)
 	default:
 		err = batch.Countersigned.verify(trust, verified)
 	}
@@ -167,8 +168,8 @@ func (batch *ReceiptBatch) verifyBatch(trust *Trust, outcomesRoot Hash) (*Verifi
 	return verified, nil
 }
 
-func (batch *ReceiptBatch) verifyAttestation(trust *Trust, verified *VerifiedBatch) error {
-	message := buildAttestationMessage(trust.NetworkID(), &batch.Header, verified.Result)
+func (batch *ReceiptBatch) verifyAttestation(trust *Trust, covering *Membership, verified *VerifiedBatch) error {
+	message := buildAttestationMessage(covering, &batch.Header, verified.Result)
 	verifySignature := func(membership *Membership) (err error) {
 		verified.Attester, err = membership.verifyNodeSignature(RoleReplica, message, batch.Attestation.NodeSignature)
 		party, _ := membership.FindParty(verified.Attester.Party)

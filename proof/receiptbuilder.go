@@ -121,7 +121,7 @@ func (source *ReceiptSource) attestResult(result ResultLeaf) (*Attestation, erro
 	for _, height := range []Height{math.MaxUint64, result.Height} {
 		node, _ := source.History.At(height).FindNode(source.Node)
 		if node.Role == RoleReplica && node.PublicKey == GetPublicKey(source.PrivateKey) {
-			signature := signMessage(source.PrivateKey, buildAttestationMessage(source.History.genesis.NetworkID, &source.Header, result))
+			signature := signMessage(source.PrivateKey, buildAttestationMessage(source.History.Latest(), &source.Header, result))
 			return &Attestation{NodeSignature{node.ID, signature}, source.History.ProveNodeKey(height, node.ID)}, nil
 		}
 	}

@@ -60,8 +60,8 @@ func ReadStatement(reader *canon.Reader) Statement {
 	}
 }
 
-func (statement Statement) buildMessage(networkID Hash) []byte {
-	return statement.appendSignedFields(beginMessage(contextStatement, networkID, statement.Epoch))
+func (statement Statement) buildMessage(signingID Hash) []byte {
+	return statement.appendSignedFields(beginMessage(contextStatement, signingID, statement.Epoch))
 }
 
 func (statement Statement) validate(membership *Membership) error {
@@ -72,14 +72,14 @@ func (statement Statement) validate(membership *Membership) error {
 }
 
 // Sign returns the countersignature of the verifier node.
-func (statement Statement) Sign(networkID Hash, node NodeID, privateKey ed25519.PrivateKey) Countersignature {
-	return Countersignature{statement, NodeSignature{node, signMessage(privateKey, statement.buildMessage(networkID))}}
+func (statement Statement) Sign(signingID Hash, node NodeID, privateKey ed25519.PrivateKey) Countersignature {
+	return Countersignature{statement, NodeSignature{node, signMessage(privateKey, statement.buildMessage(signingID))}}
 }
 
 // Verify checks the signature against membership, the one at LastHeight, and returns the verifier.
 func (countersignature Countersignature) Verify(membership *Membership) (signer Node, err error) {
 	if err = countersignature.validate(membership); err == nil {
-		message := countersignature.buildMessage(membership.NetworkID)
+		message := countersignature.buildMessage(membership.GetSigningID())
 		signer, err = membership.verifyNodeSignature(RoleVerifier, message, countersignature.NodeSignature)
 	}
 	if err != nil {
@@ -114,7 +114,7 @@ func (statement QuorumStatement) verifySignatures(membership *Membership) error 
 	if len(statement.Signatures) < membership.Quorum() {
 		return NewInvalidError("expected at least %d signatures, actual %d", membership.Quorum(), len(statement.Signatures))
 	}
-	signers, err := membership.verifyNodeSignatures(RoleVerifier, statement.buildMessage(membership.NetworkID), statement.Signatures)
+	signers, err := membership.verifyNodeSignatures(RoleVerifier, statement.buildMessage(membership.GetSigningID()), statement.Signatures)
 	if err != nil {
 		return err
 	}

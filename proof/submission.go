@@ -84,7 +84,7 @@ func (summary *SubmissionSummary) buildMessage(membership *Membership) []byte {
 }
 
 func (summary *SubmissionSummary) appendMessage(buffer []byte, membership *Membership) []byte {
-	buffer = appendMessagePrefix(buffer, contextSubmission, membership.NetworkID, membership.Epoch)
+	buffer = appendMessagePrefix(buffer, contextSubmission, membership.GetSigningID(), membership.Epoch)
 	return append(summary.appendPrefix(buffer), summary.TransactionRoot[:]...)
 }
 

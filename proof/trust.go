@@ -146,15 +146,15 @@ func (trust *Trust) verifyAgainstPin(changes KeyChanges, verify func(*Membership
 }
 
 // VerifySubmission checks the signature of a submission in a batch of epoch, and returns the signing
-// node and its party.
-func (trust *Trust) VerifySubmission(submission *SubmissionSummary, epoch Epoch, changes KeyChanges) (Node, Party, error) {
+// node and its party. covering is the membership of the checkpoint or statement that proves the batch.
+func (trust *Trust) VerifySubmission(submission *SubmissionSummary, epoch Epoch, changes KeyChanges, covering *Membership) (Node, Party, error) {
 	membership, err := trust.ResolveKeys(changes)
 	if err != nil {
 		return Node{}, Party{}, err
 	}
-	// A node keeps its key across epochs, so changes need not include the recoveries.
+	// A node keeps its key across epochs, so changes need not include the changes of branch.
 	inEpoch := *membership
-	inEpoch.Epoch = epoch
+	inEpoch.Epoch, inEpoch.branch = epoch, covering.findBranchAt(epoch)
 	node, err := submission.Verify(&inEpoch)
 	party, _ := membership.FindParty(node.Party)
 	return node, party, err

@@ -51,6 +51,8 @@ type VerifiedAnchor struct {
 	Time *proof.Timestamp
 
 	catalog proof.TableSummary
+	// membership has the keys that signed Statement.
+	membership *proof.Membership
 }
 
 func (anchor *Anchor) verifyAnchor(trust *proof.Trust, expectedType proof.DocumentType, expectedVersion uint32) (*VerifiedAnchor, error) {
@@ -79,7 +81,7 @@ func (anchor *Anchor) verifyAnchor(trust *proof.Trust, expectedType proof.Docume
 	}
 	verified := &VerifiedAnchor{
 		Statement: *statement, SigningParties: membership.ListSigningParties(anchor.Statement.Signatures),
-		PartyNames: trust.ListPartyNames(anchor.Statement.KeyChanges), Header: *header, catalog: catalog,
+		PartyNames: trust.ListPartyNames(anchor.Statement.KeyChanges), Header: *header, catalog: catalog, membership: membership,
 	}
 	if anchor.Time != nil {
 		verified.Time = new(anchor.Time.Timestamp)

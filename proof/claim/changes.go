@@ -78,7 +78,7 @@ func (document *ChangesDocument) VerifyForBundle(trust *proof.Trust, isForBundle
 	if err != nil {
 		return nil, err
 	}
-	batches, err := verifyBatches(trust, &anchor.Statement, document.Batches)
+	batches, err := verifyBatches(trust, &anchor.Statement, anchor.membership, document.Batches)
 	if err != nil {
 		return nil, err
 	}

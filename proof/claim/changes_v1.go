@@ -80,7 +80,7 @@ func (document *ChangesDocumentV1) Verify(trust *proof.Trust) (*VerifiedChangesV
 			moments = append(moments, current.Definition.End)
 		}
 	}
-	batches, err := verifyBatches(trust, &subject.Statement, document.Batches)
+	batches, err := verifyBatches(trust, &subject.Statement, subject.membership, document.Batches)
 	if err == nil {
 		err = batches.checkTransactions(moments)
 	}

@@ -49,7 +49,7 @@ type provenBatches struct {
 	transactions map[proof.Position]VerifiedTransaction
 }
 
-func verifyBatches(trust *proof.Trust, statement *proof.Statement, batches []BatchProof) (*provenBatches, error) {
+func verifyBatches(trust *proof.Trust, statement *proof.Statement, covering *proof.Membership, batches []BatchProof) (*provenBatches, error) {
 	proven := &provenBatches{map[proof.Height]proof.Timestamp{}, map[proof.Position]VerifiedTransaction{}}
 	var positions []proof.Position
 	earlierKeyChanges := map[proof.Position]proof.KeyChanges{}
@@ -64,7 +64,7 @@ func verifyBatches(trust *proof.Trust, statement *proof.Statement, batches []Bat
 		for _, submission := range batch.Submissions {
 			err := submission.resolveKeyChanges(earlierKeyChanges)
 			if err == nil {
-				err = submission.verify(trust, &batch.Header, proven.transactions)
+				err = submission.verify(trust, covering, &batch.Header, proven.transactions)
 			}
 			if err != nil {
 				return nil, fmt.Errorf("submission of node=%d at height=%d: %w", submission.Node, batch.Header.Height, err)
@@ -146,11 +146,11 @@ func (submission *SubmissionProof) resolveKeyChanges(earlier map[proof.Position]
 	return nil
 }
 
-func (submission *SubmissionProof) verify(trust *proof.Trust, header *proof.Header, transactions map[proof.Position]VerifiedTransaction) error {
+func (submission *SubmissionProof) verify(trust *proof.Trust, covering *proof.Membership, header *proof.Header, transactions map[proof.Position]VerifiedTransaction) error {
 	if err := header.VerifySubmission(submission.Index, &submission.SubmissionSummary, submission.Path); err != nil {
 		return err
 	}
-	node, party, err := trust.VerifySubmission(&submission.SubmissionSummary, header.Epoch, submission.KeyChanges)
+	node, party, err := trust.VerifySubmission(&submission.SubmissionSummary, header.Epoch, submission.KeyChanges, covering)
 	if err != nil {
 		return err
 	}

@@ -55,7 +55,7 @@ func SetFormatVersion(genesis *proof.Genesis, version uint32) {
 func SignCheckpoint(membership *proof.Membership, head proof.LogHead) proof.Checkpoint {
 	var signatures []proof.NodeSignature
 	for _, node := range membership.LogNodes[:membership.Majority()] {
-		signatures = append(signatures, head.Sign(membership.NetworkID, node.ID, DeriveKey(node.Name)))
+		signatures = append(signatures, head.Sign(membership.GetSigningID(), node.ID, DeriveKey(node.Name)))
 	}
 	return proof.NewCheckpoint(head, signatures)
 }
@@ -64,7 +64,7 @@ func SignCheckpoint(membership *proof.Membership, head proof.LogHead) proof.Chec
 func SignStatement(membership *proof.Membership, statement proof.Statement) proof.QuorumStatement {
 	var signatures []proof.NodeSignature
 	for _, node := range membership.ListNodes(proof.RoleVerifier)[:membership.Quorum()] {
-		signatures = append(signatures, statement.Sign(membership.NetworkID, node.ID, DeriveKey(node.Name)).NodeSignature)
+		signatures = append(signatures, statement.Sign(membership.GetSigningID(), node.ID, DeriveKey(node.Name)).NodeSignature)
 	}
 	return proof.NewQuorumStatement(statement, signatures)
 }
@@ -81,7 +81,7 @@ func ApproveAction(membership *proof.Membership, action proof.ConfigAction) (*pr
 		approvers = []proof.Party{party}
 	}
 	for _, party := range approvers {
-		change.Approve(membership.NetworkID, party.ID, DeriveKey(party.Name))
+		change.Approve(membership.GetSigningID(), party.ID, DeriveKey(party.Name))
 	}
 	return change, nil
 }

@@ -153,7 +153,7 @@ func (s *simulation) prepareRecovery(logNamePrefix string, candidates []cluster.
 
 // executeRecovery adds the new log nodes to the manifest, in place of those with their names. It stops no node.
 func (s *simulation) executeRecovery(recovery logRecovery) {
-	s.LogEvent("recovering at height=%d of %s", recovery.Change.Action.RecoverFork.SurvivingHeight, recovery.survivor.Name)
+	s.LogEvent("recovering at height=%d of %s", recovery.Change.Action.GetBranchChange().SurvivingHeight, recovery.survivor.Name)
 	s.setMachines(recovery.logNodes...)
 	for _, logNode := range recovery.logNodes {
 		s.Network.BackUpDisk(logNode.Name)

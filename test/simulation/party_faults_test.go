@@ -57,9 +57,10 @@ func (s *simulation) forgeCountersignature(r *fault.Round) any {
 		})
 		height := s.synchronizeNodes(s.listRunningPartyNodes()).height
 		r.Network.WaitForStatus(liar.Name, func(status httpapi.Status) bool { return status.CountersignedHeight >= height })
+		signingID := liar.getProcess().endpoint.Load().Membership().GetSigningID()
 		key, err := secretfile.LoadKey(liar.config.KeyFile)
 		require.NoError(s.t, errors.Join(err, liar.stop()))
-		_, err = dishonest.ForgeCountersignature(s.GetDisk(liar.Name), liar.DataDirectory, s.genesis.NetworkID(), key)
+		_, err = dishonest.ForgeCountersignature(s.GetDisk(liar.Name), liar.DataDirectory, signingID, key)
 		require.NoError(s.t, errors.Join(err, liar.startProcess()))
 		for _, finding := range s.requireEvidence(alarmstore.KindWrongState) {
 			require.Len(s.t, finding.Accused, 1)

@@ -39,7 +39,7 @@ func (n *network) startRecoveredLog(sourceName string) *integrity.RecoveryReques
 	logKey, err := secretfile.GenerateKey(config.KeyFile)
 	require.NoError(t, err)
 	membership, checkpoint := source.Membership().Latest(), source.Checkpoint()
-	change, err := membership.Propose(proof.ConfigAction{RecoverFork: &proof.ForkRecovery{
+	change, err := membership.Propose(proof.ConfigAction{ChangeBranch: &proof.ForkRecovery{
 		SurvivingHeight: checkpoint.Height, SurvivingRoot: checkpoint.Root,
 		LogNodes: []proof.Node{{ID: 100, Name: "new-log", Role: proof.RoleLog, PublicKey: proof.GetPublicKey(logKey), Address: config.PeerListen}},
 	}})
@@ -49,7 +49,7 @@ func (n *network) startRecoveredLog(sourceName string) *integrity.RecoveryReques
 	for _, party := range membership.Parties[:2] {
 		adminKey, err := secretfile.LoadKey(n.GetKeyFile(party.Name))
 		require.NoError(t, err)
-		change.Approve(membership.NetworkID, party.ID, adminKey)
+		change.Approve(membership.GetSigningID(), party.ID, adminKey)
 		authorization.AddSignature(change, adminKey)
 	}
 

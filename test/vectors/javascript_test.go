@@ -64,6 +64,7 @@ func TestVectors(t *testing.T) {
 	requireVectors(t, "")
 	requireVectors(t, "v2/")
 	requireVectors(t, "v3/")
+	requireVectors(t, "v4/")
 }
 
 func requireVectors(t *testing.T, prefix string) {

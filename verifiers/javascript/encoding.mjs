@@ -74,7 +74,7 @@ export function defineStructure(fields) {
 }
 
 /** Defines an object with one member of `variants`, which are in the order of their tag bytes from 1. */
-export function defineUnion(variants) {
+export function defineUnion(variants, explicitTags = {}) {
   const names = Object.keys(variants);
   return {
     validate(value, path) {
@@ -85,7 +85,7 @@ export function defineUnion(variants) {
     },
     encode(value) {
       const [name] = Object.keys(value);
-      return concatenate(Buffer.of(names.indexOf(name) + 1), variants[name].encode(value[name]));
+      return concatenate(Buffer.of(explicitTags[name] ?? names.indexOf(name) + 1), variants[name].encode(value[name]));
     },
   };
 }

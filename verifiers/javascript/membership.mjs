@@ -16,10 +16,11 @@ function checkSignerIds(name, ids, minimumCount) {
 /** The parties and nodes that result from a genesis file and a document's `key_changes`. */
 export class Membership {
   epoch = 1n;
-  #formatVersion = 1n;
+  #formatVersion;
   #sequence = 0n;
   #lastPartyId = 0n;
   #previousHash;
+  #signingIds; // By epoch minus 1.
   #limits;
   #parties = new Map(); // Party ID to { adminKey, sequence }.
   #nodes = new Map(); // Node ID to Node.
@@ -29,6 +30,8 @@ export class Membership {
     this.networkId = computeHash(Domain.genesis, Genesis.encode(genesis));
     this.#previousHash = this.networkId;
     this.hash = this.networkId;
+    this.#signingIds = [this.networkId];
+    this.#formatVersion = genesis.version;
     this.#limits = genesis.limits;
     genesis.parties.forEach((party) => this.#admitParty(party));
     this.#replaceNodes(0n, genesis.log_nodes);
@@ -63,7 +66,8 @@ export class Membership {
   /** Returns the signed bytes for the context `vinterdb/1/${purpose}`. */
   encodeMessage(purpose, epoch, ...payload) {
     const context = string.encode(`vinterdb/1/${purpose}`);
-    return concatenate(context, decodeHex(this.networkId), uvarint.encode(epoch), ...payload);
+    const signingId = this.#signingIds.findLast((_, index) => index < epoch) ?? this.networkId;
+    return concatenate(context, decodeHex(signingId), uvarint.encode(epoch), ...payload);
   }
 
   /** Verifies that at least `minimumCount` distinct nodes with `role` signed `message`, and returns those nodes. */
@@ -132,6 +136,9 @@ export class Membership {
         this.#formatVersion = value;
         break;
       case 'recover_fork':
+      case 'change_branch':
+        checkEqual('action of a new branch', this.#formatVersion >= 4n ? 'change_branch' : 'recover_fork', name);
+        this.#signingIds.push(name === 'change_branch' ? this.#previousHash : this.networkId);
         this.#replaceNodes(0n, value.log_nodes);
         this.epoch++;
         break;

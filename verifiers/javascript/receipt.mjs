@@ -48,8 +48,10 @@ export function verifyReceipt(trust, receipt) {
     verifyResult(countersigned.statement, result, countersigned.result_path);
     return { ...report, countersigned_height: countersigned.statement.last_height };
   }
+  // The attestation's own key changes may omit the changes of branch.
+  const message = trust.resolveKeys(receipt.checkpoint.key_changes)
+    .encodeMessage('result', header.epoch, decodeHex(headerHash), ResultLeaf.encode(result));
   trust.verifySigners(attestation.key_changes, (membership) => {
-    const message = membership.encodeMessage('result', header.epoch, decodeHex(headerHash), ResultLeaf.encode(result));
     membership.verifyNodeSignatures('replica', message, [attestation], 1);
   });
   return report;

@@ -37,7 +37,8 @@ export const Genesis = defineStructure({
   databases: defineOptionalList(string),
 });
 
-const Version1Action = defineUnion({
+const BranchChange = defineStructure({ surviving_height: uvarint, surviving_root: hash, log_nodes: defineList(Node) });
+const PlainAction = defineUnion({
   admit_party: Party,
   remove_party: uvarint,
   set_admin_key: defineStructure({ party: uvarint, admin_key: key }),
@@ -45,13 +46,14 @@ const Version1Action = defineUnion({
   replace_log_node: defineStructure({ removed: uvarint, added: Node }),
   set_limits: Limits,
   activate_format: uvarint,
-  recover_fork: defineStructure({ surviving_height: uvarint, surviving_root: hash, log_nodes: defineList(Node) }),
-});
+  recover_fork: BranchChange,
+  change_branch: BranchChange,
+}, { change_branch: 10 });
 const VERSIONED_LIMITS_TAG = 9;
 const Action = {
-  validate: Version1Action.validate,
+  validate: PlainAction.validate,
   encode: (value) => (value.set_limits?.max_party_mib_per_hour === undefined
-    ? Version1Action.encode(value)
+    ? PlainAction.encode(value)
     : concatenate(Buffer.of(VERSIONED_LIMITS_TAG, value.set_limits.base_mib === undefined ? 2 : 4), Limits.encode(value.set_limits))),
 };
 export const Proposal = defineStructure({ epoch: uvarint, sequence: uvarint, previous_hash: hash, action: Action });

@@ -12,9 +12,14 @@ export class Trust {
     this.#pinnedStatement = pinnedStatement;
   }
 
+  /** Returns the membership after `keyChanges`. */
+  resolveKeys(keyChanges) {
+    return new Membership(this.#genesis, keyChanges);
+  }
+
   /** Calls `verify` with the membership after `keyChanges`, and with the pinned one after those changes that are newer. */
   verifySigners(keyChanges, verify) {
-    verify(new Membership(this.#genesis, keyChanges));
+    verify(this.resolveKeys(keyChanges));
     if (!this.#pinnedStatement) return;
     try {
       const membership = new Membership(this.#genesis, this.#pinnedStatement.key_changes);

@@ -27,7 +27,8 @@ var updatesVectors = flag.Bool("update-vectors", false, "rewrite the test vector
 const (
 	version1VectorDirectory = "../../../proof/testdata"
 	version2VectorDirectory = version1VectorDirectory + "/v2"
-	vectorDirectory         = version1VectorDirectory + "/v3"
+	version3VectorDirectory = version1VectorDirectory + "/v3"
+	vectorDirectory         = version1VectorDirectory + "/v4"
 )
 
 // vectorWriter generates the vectors.
@@ -126,7 +127,7 @@ func (writer *vectorWriter) addKeyChanges(receiptHeight proof.Height) {
 	logNodes := []proof.Node{prooftest.NewNode(30, "log30", proof.RoleLog, 0)}
 	checkpoint := writer.SignCheckpoint()
 	for _, action := range []proof.ConfigAction{
-		{RecoverFork: &proof.ForkRecovery{SurvivingHeight: checkpoint.Height, SurvivingRoot: checkpoint.Root, LogNodes: logNodes}},
+		{ChangeBranch: &proof.ForkRecovery{SurvivingHeight: checkpoint.Height, SurvivingRoot: checkpoint.Root, LogNodes: logNodes}},
 		{SetLimits: new(proof.DefaultLimits())},
 		{SetAdminKey: &proof.PartyAdminKey{Party: 3, AdminKey: proof.GetPublicKey(prooftest.DeriveKey("replacement"))}},
 		{RemoveParty: new(proof.PartyID(3))},
@@ -144,6 +145,12 @@ func (writer *vectorWriter) addKeyChanges(receiptHeight proof.Height) {
 	statement := writer.Countersign()
 	receipt := writer.encodeReceipt(receiptHeight, 0, nil)
 	writer.addValid("receipt-key-changes", receipt)
+	schema := writer.GetOffersSchema()
+	insert := replaytest.NewTransaction(1, writer.NewBody(schema, replaytest.NewInsert(schema, audittest.NewOffer(12, 1, 100)...)))
+	writer.addValid("receipt-later-branch", writer.encodeReceipt(writer.AppendBatch(writer.SignSubmission(writer.GetReplica(1), insert)).Height, 0, nil))
+	writer.AppendBatch()
+	writer.Countersign()
+	writer.addValid("changes-later-branch", writer.encodeProof(audit.Query{Table: offers, Key: []string{"12"}, FromHeight: 1}))
 	writer.addValid("row-key-changes", writer.encodeProof(newKeyQuery(2, 5)))
 	writer.addValid("statement", encodeJSON(writer.t, proof.NewStatementDocument(writer.History, statement)))
 	writer.addEdits(receipt, map[string]string{
@@ -193,6 +200,7 @@ func TestGenerateVectors(t *testing.T) {
 	writer.writeIndented("expected.json", writer)
 	writer.updateReleasedReports(t, version1VectorDirectory)
 	writer.updateReleasedReports(t, version2VectorDirectory)
+	writer.updateReleasedReports(t, version3VectorDirectory)
 }
 
 func (writer *vectorWriter) updateReleasedReports(t *testing.T, directory string) {
@@ -217,7 +225,7 @@ func loadVectors(t *testing.T, directory string) (*vectorWriter, *proof.Trust) {
 // The stored documents must verify forever, so a failure here means that a format has changed.
 func TestStoredVectors(t *testing.T) {
 	requireVectors(t, version1VectorDirectory)
-	for _, directory := range []string{version2VectorDirectory, vectorDirectory} {
+	for _, directory := range []string{version2VectorDirectory, version3VectorDirectory, vectorDirectory} {
 		requireVectors(t, directory)
 		_, trust := loadVectors(t, directory)
 		_, err := offline.VerifyPath(t.Context(), trust, filepath.Join(directory, "bundle.html"), nil)

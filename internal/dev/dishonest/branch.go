@@ -130,7 +130,7 @@ func (branch *Branch) signCheckpoint() error {
 	var signatures []proof.NodeSignature
 	for _, identity := range branch.service.identities {
 		if len(signatures) < membership.Majority() {
-			signatures = append(signatures, head.Sign(membership.NetworkID, identity.Self.ID, identity.PrivateKey))
+			signatures = append(signatures, head.Sign(membership.GetSigningID(), identity.Self.ID, identity.PrivateKey))
 		}
 	}
 	return branch.store.SetCheckpoint(new(proof.NewCheckpoint(head, signatures)))

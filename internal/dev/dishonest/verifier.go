@@ -12,7 +12,7 @@ import (
 
 // ForgeCountersignature replaces the newest stored countersignature of a stopped verifier with one for another
 // state, which the unmodified verifier then publishes. It returns the last height of that interval.
-func ForgeCountersignature(fileSystem vfs.FS, dataDirectory string, networkID proof.Hash, privateKey ed25519.PrivateKey) (proof.Height, error) {
+func ForgeCountersignature(fileSystem vfs.FS, dataDirectory string, signingID proof.Hash, privateKey ed25519.PrivateKey) (proof.Height, error) {
 	const entrySize = 232
 	path := fileSystem.PathJoin(dataDirectory, "countersignatures")
 	content, err := durable.ReadFile(fileSystem, path)
@@ -23,6 +23,6 @@ func ForgeCountersignature(fileSystem vfs.FS, dataDirectory string, networkID pr
 	reader := canon.NewReader(content[offset:])
 	signature := proof.ReadCountersignature(&reader)
 	signature.ResultRoot[0] ^= 1
-	copy(content[offset:], signature.Sign(networkID, signature.Node, privateKey).Append(nil))
+	copy(content[offset:], signature.Sign(signingID, signature.Node, privateKey).Append(nil))
 	return signature.LastHeight, durable.WriteFile(fileSystem, path, durable.AppendChecksum(content[:len(content)-durable.ChecksumSize], offset))
 }

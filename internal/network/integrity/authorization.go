@@ -153,7 +153,7 @@ func verifyRecovery(trust *proof.Trust, recovery Recovery) (*verifiedRecovery, e
 		return nil, err
 	}
 	verified := &verifiedRecovery{Recovery: recovery, change: &recovery.Chain[len(recovery.Chain)-1], membership: membership}
-	if verified.change.Action.RecoverFork == nil {
+	if verified.change.Action.GetBranchChange() == nil {
 		return nil, proof.NewInvalidError("expected a change with the action recover_fork")
 	}
 	if authorization := recovery.Authorization; authorization != nil {
@@ -194,7 +194,7 @@ func (recovery *Recovery) ResolveMembership(genesis *proof.Genesis) (*proof.Memb
 	if err != nil {
 		return nil, 0, err
 	}
-	return verified.membership, verified.change.Action.RecoverFork.SurvivingHeight, nil
+	return verified.membership, verified.change.Action.GetBranchChange().SurvivingHeight, nil
 }
 
 // getStatementTime returns 0 if the recovery has no statement.

@@ -126,7 +126,7 @@ func (detector *ForkDetector) checkAuthority(recovery *verifiedRecovery, members
 // show where the others end. It counts only if the membership file has the recovery, or if that precedes
 // format version 3, because earlier releases pass on neither an authorization nor a statement.
 func (detector *ForkDetector) abandonsNoBatch(recovery *verifiedRecovery) bool {
-	height, survivingHeight := detector.store.Height(), recovery.change.Action.RecoverFork.SurvivingHeight
+	height, survivingHeight := detector.store.Height(), recovery.change.Action.GetBranchChange().SurvivingHeight
 	if height >= survivingHeight {
 		return height == survivingHeight
 	}

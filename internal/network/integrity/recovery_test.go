@@ -57,10 +57,10 @@ func getQuorumChain(detector *ForkDetector) proof.KeyChanges {
 // approveRecovery returns a recovery that keeps the whole ledger of detector, without an authorization.
 func approveRecovery(t *testing.T, detector *ForkDetector, logNodeID proof.NodeID) Recovery {
 	checkpoint := detector.store.Checkpoint()
-	change := approveAction(t, detector, proof.ConfigAction{RecoverFork: &proof.ForkRecovery{
+	change := approveAction(t, detector, detector.store.Membership().Latest().NewBranchAction(proof.ForkRecovery{
 		SurvivingHeight: checkpoint.Height, SurvivingRoot: checkpoint.Root,
 		LogNodes: []proof.Node{prooftest.NewNode(logNodeID, fmt.Sprint("log", logNodeID), proof.RoleLog, 0)},
-	}})
+	}))
 	return Recovery{Chain: append(getQuorumChain(detector), *change)}
 }
 

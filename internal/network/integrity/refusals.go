@@ -98,7 +98,7 @@ func (detector *ForkDetector) raiseConflictAlarm(sender proof.PartyID, recovery 
 	return detector.runtime.Alarms.Raise(alarmstore.Alarm{
 		Kind: alarmstore.KindConflictingRecovery, Subject: subject, Height: detector.store.Height(),
 		Message: fmt.Sprintf("A node of %s follows the recovery %s from height %d into epoch %d, but %v.",
-			subject, recovery.getHash(), recovery.change.Action.RecoverFork.SurvivingHeight, recovery.membership.Epoch, cause),
+			subject, recovery.getHash(), recovery.change.Action.GetBranchChange().SurvivingHeight, recovery.membership.Epoch, cause),
 	}, nil)
 }
 

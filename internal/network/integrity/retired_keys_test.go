@@ -64,12 +64,12 @@ func TestRetiredAdminKeyDoesNotReviveAnExpiredRecovery(t *testing.T) {
 	commitChangeAt(t, receiver, nil, 0)
 	commitChangeAt(t, receiver, nil, 0)
 	checkpoint, membership := sender.store.Checkpoint(), sender.store.Membership().Latest()
-	change, err := membership.Propose(proof.ConfigAction{RecoverFork: &proof.ForkRecovery{
+	change, err := membership.Propose(proof.ConfigAction{ChangeBranch: &proof.ForkRecovery{
 		SurvivingHeight: checkpoint.Height, SurvivingRoot: checkpoint.Root, LogNodes: []proof.Node{prooftest.NewNode(100, "log100", proof.RoleLog, 0)},
 	}})
 	require.NoError(t, err)
-	change.Approve(membership.NetworkID, 1, prooftest.DeriveKey("party1"))
-	change.Approve(membership.NetworkID, 2, successor)
+	change.Approve(membership.GetSigningID(), 1, prooftest.DeriveKey("party1"))
+	change.Approve(membership.GetSigningID(), 2, successor)
 	require.False(t, deliverExpiredRecovery(t, sender, receiver, Recovery{Chain: append(getQuorumChain(sender), *change)}, func(*ForkDetector) {}))
 }
 

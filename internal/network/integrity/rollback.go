@@ -50,7 +50,7 @@ func (detector *ForkDetector) resumeRecovery(ctx context.Context, discardAbove f
 		return err
 	}
 	for {
-		err := detector.abandonBranch(ctx, recovery.change.Action.RecoverFork, discardAbove)
+		err := detector.abandonBranch(ctx, recovery.change.Action.GetBranchChange(), discardAbove)
 		if !errors.Is(err, archive.ErrUnavailable) {
 			return err
 		}
@@ -69,7 +69,7 @@ func (detector *ForkDetector) isPartyIn(membership *proof.Membership) bool {
 
 // reportAbandonedLedger raises an alarm if the ledger is known not to be a prefix of the surviving branch.
 func (detector *ForkDetector) reportAbandonedLedger(recovery *verifiedRecovery) error {
-	store, surviving := detector.store, recovery.change.Action.RecoverFork
+	store, surviving := detector.store, recovery.change.Action.GetBranchChange()
 	if store.Height() < surviving.SurvivingHeight && recovery.continuesMembership(store.Membership().Latest()) {
 		return nil
 	}

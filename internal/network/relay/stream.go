@@ -182,7 +182,7 @@ func findLastLogKeyChange(history *proof.MembershipHistory, afterHeight, checkpo
 		if applied.Height <= afterHeight {
 			break
 		}
-		if action := &applied.Change.Action; applied.Height < checkpointHeight && (action.ReplaceLogNode != nil || action.RecoverFork != nil) {
+		if action := &applied.Change.Action; applied.Height < checkpointHeight && (action.ReplaceLogNode != nil || action.GetBranchChange() != nil) {
 			return applied.Height
 		}
 	}

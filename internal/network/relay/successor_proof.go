@@ -105,7 +105,7 @@ func verifySuccessor(encoded []byte, known *proof.Membership) (*successor, error
 	}
 	// A node changes its epoch only through a recovery's authorization.
 	if len(changes) == 0 || changes[len(changes)-1].Action.ReplaceLogNode == nil || slices.ContainsFunc(changes, func(change proof.ConfigChange) bool {
-		return change.Action.SetPartyNodes != nil || change.Action.RecoverFork != nil || known.HasApplied(&change)
+		return change.Action.SetPartyNodes != nil || change.Action.GetBranchChange() != nil || known.HasApplied(&change)
 	}) {
 		return nil, proof.NewInvalidError("expected new changes of the quorum in epoch=%d that end with replace_log_node", known.Epoch)
 	}

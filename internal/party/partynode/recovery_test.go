@@ -18,7 +18,7 @@ import (
 func TestNodeIsStaleBetweenAcceptingARecoveryAndItsRestart(t *testing.T) {
 	network := newTestNetwork(t)
 	replica, checkpoint := network.startReplica(vfs.NewMem()), network.Log.Checkpoint()
-	change, err := prooftest.ApproveAction(network.Log.Membership().Latest(), proof.ConfigAction{RecoverFork: &proof.ForkRecovery{
+	change, err := prooftest.ApproveAction(network.Log.Membership().Latest(), proof.ConfigAction{ChangeBranch: &proof.ForkRecovery{
 		SurvivingHeight: checkpoint.Height, SurvivingRoot: checkpoint.Root, LogNodes: []proof.Node{prooftest.NewNode(100, "log100", proof.RoleLog, 0)},
 	}})
 	require.NoError(t, err)

@@ -100,7 +100,7 @@ func RebuildDataDirectory(ctx context.Context, config, source nodeconfig.Config,
 // when they start. destination must be empty or hold a prefix of the surviving branch,
 // such as an interrupted Rebuild leaves. reportProgress receives each copied height.
 func Rebuild(ctx context.Context, destination, source *ledger.Store, change *proof.ConfigChange, reportProgress func(proof.Height)) error {
-	recovery := change.Action.RecoverFork
+	recovery := change.Action.GetBranchChange()
 	if recovery == nil {
 		return errors.New("the proposal is not a fork recovery")
 	}

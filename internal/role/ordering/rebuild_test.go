@@ -18,7 +18,7 @@ func TestRebuildResumesAndRefusesOtherBranch(t *testing.T) {
 		ledgertest.CommitBatch(t, surviving, nil, []byte("surviving"))
 		ledgertest.CommitBatch(t, abandoned, nil, []byte("abandoned"))
 	}
-	change, err := prooftest.ApproveAction(surviving.Membership().Latest(), proof.ConfigAction{RecoverFork: &proof.ForkRecovery{
+	change, err := prooftest.ApproveAction(surviving.Membership().Latest(), proof.ConfigAction{ChangeBranch: &proof.ForkRecovery{
 		SurvivingHeight: 5, SurvivingRoot: ledgertest.SignCheckpoint(t, surviving, 5).Root,
 		LogNodes: []proof.Node{prooftest.NewNode(99, "log99", proof.RoleLog, 0)},
 	}})

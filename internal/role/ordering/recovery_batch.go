@@ -38,7 +38,7 @@ func (agreement *recoveryAgreement) isFinal() bool { return agreement.awaitedNam
 
 func findLastRecovery(store *ledger.Store) (proof.AppliedChange, bool) {
 	for _, applied := range slices.Backward(store.Membership().Changes()) {
-		if applied.Change.Action.RecoverFork != nil {
+		if applied.Change.Action.GetBranchChange() != nil {
 			return applied, true
 		}
 	}
@@ -125,7 +125,7 @@ func (service *logNode) fetchRecoveryChange(ctx context.Context, peer proof.Node
 
 // writeRecoveryBatch makes the batch that carries change follow the surviving height of store.
 func writeRecoveryBatch(store *ledger.Store, change *proof.ConfigChange) error {
-	if err := store.Rewind(change.Action.RecoverFork.SurvivingHeight); err != nil {
+	if err := store.Rewind(change.Action.GetBranchChange().SurvivingHeight); err != nil {
 		return err
 	}
 	previous := store.LastHeader()

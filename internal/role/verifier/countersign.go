@@ -199,7 +199,7 @@ func (signer *countersigner) signStatement(statement proof.Statement) error {
 	if key == nil {
 		return nil
 	}
-	return signer.signatures.appendEntry(statement.Sign(membership.NetworkID, id, key))
+	return signer.signatures.appendEntry(statement.Sign(membership.GetSigningID(), id, key))
 }
 
 // publishSignatures syncs the ledger first, so the node can always show the log that it signed.

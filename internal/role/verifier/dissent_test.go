@@ -54,7 +54,7 @@ func TestFalseStatementInsideASealedIntervalRaisesAnAlarm(t *testing.T) {
 	statement.LastHeight = height
 	statement.LogRoot, err = network.Log.RootAt(height)
 	require.NoError(t, err)
-	signature := statement.Sign(peer.InitialMembership.NetworkID, peer.Self.ID, peer.PrivateKey)
+	signature := statement.Sign(peer.InitialMembership.GetSigningID(), peer.Self.ID, peer.PrivateKey)
 	sendGossip(t, peer, honest, gossipMessage{offer: signatureOffer{signatures: []proof.Countersignature{signature}}})
 	status := network.WaitForStatus(honest, func(status httpapi.Status) bool { return len(status.Alarms) > 0 })
 	require.Equal(t, alarmstore.KindWrongState, status.Alarms[0].Kind)

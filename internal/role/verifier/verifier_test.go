@@ -171,7 +171,7 @@ func TestDissentWithoutQuorumRaisesAnAlarmThatAccusesNeitherSide(t *testing.T) {
 	signatures := network.requireContiguousSignatures(honest)
 	dishonest := network.StartNode("party2-verifier", proof.RoleVerifier, vfs.NewMem(), partynodetest.WaitForCancellation)
 	signAsLiar := func(statement proof.Statement) proof.Countersignature {
-		return statement.Sign(dishonest.InitialMembership.NetworkID, dishonest.Self.ID, dishonest.PrivateKey)
+		return statement.Sign(dishonest.InitialMembership.GetSigningID(), dishonest.Self.ID, dishonest.PrivateKey)
 	}
 	badlySigned := signAsLiar(signatures[3].Statement)
 	badlySigned.Signature[0] ^= 1

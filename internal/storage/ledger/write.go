@@ -165,8 +165,8 @@ func (store *Store) applyBatch(header *proof.Header, change *proof.ConfigChange,
 	if err := header.VerifyLink(store.staged.history.Latest(), &store.staged.header); err != nil {
 		return err
 	}
-	if change != nil && change.Action.RecoverFork != nil {
-		if expected, actual := change.Action.RecoverFork.SurvivingRoot, store.tree.Root(); expected != actual {
+	if change != nil && change.Action.GetBranchChange() != nil {
+		if expected, actual := change.Action.GetBranchChange().SurvivingRoot, store.tree.Root(); expected != actual {
 			return proof.NewInvalidError("fork recovery at height=%d: expected surviving_root %s, actual %s", header.Height, expected, actual)
 		}
 	}

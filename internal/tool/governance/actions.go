@@ -68,8 +68,8 @@ func BuildForkRecovery(state *MembershipState, arguments []string) (proof.Config
 		return proof.ConfigAction{}, errors.New("the node has no checkpoint; use one that holds the branch that should survive")
 	}
 	logNodes, err := loadLogNodes(state.Membership, arguments)
-	recovery := &proof.ForkRecovery{SurvivingHeight: state.Head.Height, SurvivingRoot: state.Head.Root, LogNodes: logNodes}
-	return proof.ConfigAction{RecoverFork: recovery}, errors.Join(err, checkLogNodeCount(len(arguments)))
+	branch := proof.ForkRecovery{SurvivingHeight: state.Head.Height, SurvivingRoot: state.Head.Root, LogNodes: logNodes}
+	return state.Membership.NewBranchAction(branch), errors.Join(err, checkLogNodeCount(len(arguments)))
 }
 
 // listProposalNodeIDs returns count unused IDs for the nodes of a proposal. They leave room for the IDs that parties

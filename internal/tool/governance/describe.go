@@ -82,7 +82,7 @@ func describeAction(membership *proof.Membership, action *proof.ConfigAction) []
 			fmt.Sprintf("it cannot be undone, and every node whose release does not support it stops; this release supports up to version %d", proof.FormatVersion),
 		}
 	default:
-		recovery := action.RecoverFork
+		recovery := action.GetBranchChange()
 		return describeNodes(fmt.Sprintf("Start epoch %d from the branch with root %s at height %d, abandon all other batches, and use these log nodes",
 			membership.Epoch+1, recovery.SurvivingRoot, recovery.SurvivingHeight), recovery.LogNodes...)
 	}

@@ -41,7 +41,7 @@ func (state *MembershipState) proveNodeKey(id proof.NodeID) (proof.KeyChanges, e
 	// The proof depends only on the order of the changes, so any valid heights serve.
 	height := proof.Height(0)
 	for index := 0; index < len(state.Changes) && err == nil; index++ {
-		if recovery := state.Changes[index].Action.RecoverFork; recovery != nil {
+		if recovery := state.Changes[index].Action.GetBranchChange(); recovery != nil {
 			height = recovery.SurvivingHeight
 		}
 		height++

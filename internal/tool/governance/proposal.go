@@ -100,7 +100,7 @@ func (proposal *Proposal) verify(genesis *proof.Genesis) (err error) {
 // branch has signs the authorization alone.
 func (proposal *Proposal) Approve(adminKey ed25519.PrivateKey) error {
 	if party, err := findAdministeredParty(proposal.membership, adminKey); err == nil {
-		proposal.Change.Approve(proposal.NetworkID, party.ID, adminKey)
+		proposal.Change.Approve(proposal.membership.GetSigningID(), party.ID, adminKey)
 	} else if proposal.Authorization == nil {
 		return err
 	}
@@ -126,7 +126,7 @@ func (proposal *Proposal) Submit(ctx context.Context, config nodeconfig.Config) 
 	if _, err := proposal.membership.Apply(&proposal.Change); err != nil {
 		return 0, err
 	}
-	if recovery := proposal.Change.Action.RecoverFork; recovery != nil {
+	if recovery := proposal.Change.Action.GetBranchChange(); recovery != nil {
 		return recovery.SurvivingHeight + 1, proposal.submitRecovery(ctx, config)
 	}
 	if proposal.Change.Action.ReplaceLogNode != nil {
@@ -175,7 +175,7 @@ func (proposal *Proposal) Install(ctx context.Context, config nodeconfig.Config)
 	if err != nil {
 		return err
 	}
-	isRecovery := proposal.Change.Action.RecoverFork != nil
+	isRecovery := proposal.Change.Action.GetBranchChange() != nil
 	if isRecovery {
 		if err := proposal.checkRecoveryEffect(ctx, config, membership); err != nil {
 			return err

@@ -168,7 +168,7 @@ func (proposal *Proposal) verifyAuthorization() (err error) {
 	if proposal.Authorization == nil {
 		return nil
 	}
-	if proposal.Change.Action.RecoverFork == nil {
+	if proposal.Change.Action.GetBranchChange() == nil {
 		return proof.NewInvalidError("the proposal is not a fork recovery, so it takes no authorization")
 	}
 	if proposal.trust, err = proof.NewTrust(proposal.genesis); err != nil {

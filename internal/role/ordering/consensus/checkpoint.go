@@ -89,7 +89,7 @@ func (node *Node) signAcknowledged(term uint64, height proof.Height) (signatures
 			break
 		}
 		if containsNode(membership.LogNodes, node.config.Self) {
-			signed := head.Sign(membership.NetworkID, node.config.Self, node.config.PrivateKey)
+			signed := head.Sign(membership.GetSigningID(), node.config.Self, node.config.PrivateKey)
 			signatures = append(signatures, headSignature{next, signed.Signature})
 		}
 	}

@@ -211,7 +211,7 @@ func electAmongThree(t *testing.T) *testNode {
 
 func (node *testNode) acknowledge(signer proof.NodeID, head proof.LogHead) {
 	membership := node.getMembership()
-	signed := head.Sign(membership.NetworkID, signer, prooftest.DeriveKey(membership.LogNodes[signer-1].Name))
+	signed := head.Sign(membership.GetSigningID(), signer, prooftest.DeriveKey(membership.LogNodes[signer-1].Name))
 	node.receive(signer, RaftMessage{Type: raftpb.MsgAppResp, Term: head.Term, Index: uint64(head.Height), signatures: []headSignature{{head.Height, signed.Signature}}})
 }
 

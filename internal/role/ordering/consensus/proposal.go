@@ -93,7 +93,7 @@ func (node *Node) validateChange(change *proof.ConfigChange) error {
 	switch size := len(change.Append(nil)); {
 	case err != nil:
 		return err
-	case change.Action.RecoverFork != nil:
+	case change.Action.GetBranchChange() != nil:
 		return errors.New("a fork recovery is not submitted to the forked log; install it with `vinterdb log rebuild`")
 	case size+proof.BatchOverheadBytes > membership.Limits.MaxBatchBytes:
 		return fmt.Errorf("the change has %d bytes and does not fit in max_batch_bytes=%d", size, membership.Limits.MaxBatchBytes)

@@ -25,7 +25,7 @@ const (
 func (node *Node) startRaft() {
 	committed := uint64(node.log.CheckpointHeight())
 	for _, applied := range node.log.Membership().Changes() {
-		if applied.Change.Action.RecoverFork != nil {
+		if applied.Change.Action.GetBranchChange() != nil {
 			// A rebuilt log has no checkpoint yet, but the parties' quorum has made it final.
 			committed = max(committed, uint64(applied.Height))
 		}
