@@ -11,6 +11,16 @@ func (replayer *Replayer) SpeculateAllWrites(prepared *Prepared) {
 	}
 }
 
+// IsIdle reports whether Run has done all that it can do before its source returns.
+func (replayer *Replayer) IsIdle() bool {
+	stages := replayer.pipeline.Load()
+	stages.mutex.Lock()
+	defer stages.mutex.Unlock()
+	next := stages.getBatch(&stages.executing)
+	return stages.executing.isRunning && stages.executing.height >= stages.reading.height ||
+		!stages.executing.isRunning && !stages.canExecute() && !stages.committing.isRunning && !stages.canCommit() && (next == nil || next.prepared != nil)
+}
+
 // DropDerivedRows makes the executor derive everything itself.
 func (prepared *Prepared) DropDerivedRows() {
 	for _, submission := range prepared.submissions {

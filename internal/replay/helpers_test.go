@@ -155,12 +155,12 @@ func requireReproducible(t testing.TB, ledger *replaytest.Ledger, seed uint64) {
 // replayBatches applies the batches one by one, after speculation and without derived rows, if workerCount is 1, and otherwise in the pipeline.
 func replayBatches(t testing.TB, ledger *replaytest.Ledger, store *state.Store, workerCount, end int) {
 	t.Helper()
-	replayer, err := replay.New(store, ledger.Genesis, replay.Options{WorkerCount: workerCount, MinOverlapBytes: 1, MinGapScanTime: time.Nanosecond})
+	replayer, err := replay.New(store, ledger.Genesis, replay.Options{WorkerCount: workerCount, MinOverlapBytes: 1, MinGapScanTime: time.Nanosecond, RewindPause: 2})
 	require.NoError(t, err)
 	readBatch := newBatchSource(ledger, proof.Height(end))
 	var results []*replay.Result
 	if workerCount > 1 {
-		require.NoError(t, replayer.Run(t.Context(), readBatch, func(batch *proof.Batch, result *replay.Result) error {
+		require.NoError(t, replayer.Run(t.Context(), offerEarlyBatches(ledger, replayer, readBatch), func(batch *proof.Batch, result *replay.Result) error {
 			results = append(results, result)
 			if store.Height() != batch.Header.Height {
 				return fmt.Errorf("expected store height=%d, actual %d", batch.Header.Height, store.Height())

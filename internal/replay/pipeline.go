@@ -30,19 +30,24 @@ type BatchSource func(ctx context.Context, height proof.Height) (*proof.Batch, *
 // Errors are as for Apply.
 //
 // A batch is read, prepared, executed and committed. Several batches are prepared at once, and each other
-// stage handles one at a time.
+// stage handles one at a time. An early batch is prepared and executed before it is read.
 func (replayer *Replayer) Run(ctx context.Context, source BatchSource, onApplied func(*proof.Batch, *Result) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	next := replayer.store.Height() + 1
 	stages := &pipeline{replayer: replayer, source: source, onApplied: onApplied, cancel: cancel}
-	stages.taskAvailable.L = &stages.mutex
+	stages.taskAvailable.L, stages.stageEnded.L = &stages.mutex, &stages.mutex
 	stages.reading.height, stages.executing.height, stages.committing.height = next, next, next
+	replayer.pipeline.Store(stages)
+	defer replayer.pipeline.Store(nil)
 	var workers sync.WaitGroup
 	for range pipelineWorkerCount {
 		workers.Go(func() { stages.runWorker(ctx) })
 	}
 	workers.Wait()
+	stages.mutex.Lock()
+	defer stages.mutex.Unlock()
+	stages.rewind()
 	return stages.err
 }
 
@@ -57,13 +62,16 @@ type pipeline struct {
 
 	// mutex guards the fields below. The methods require it, and release it while they work.
 	mutex                          sync.Mutex
-	taskAvailable                  sync.Cond
+	taskAvailable, stageEnded      sync.Cond
 	reading, executing, committing serialStage
-	// batches holds the prepared batches, by height modulo its length.
+	// batches is indexed by height modulo its length. Those from reading.height on are early.
 	batches                       [maxPipelineLength]*openBatch
 	byteCount                     int
 	isSourceDone, hasCommitFailed bool
-	// err stops reading and executing. Executed batches are still committed, because aborting their
+	// lastExecuted is the header at executing.height - 1, or nil. No batch below firstEarlyHeight is executed early.
+	lastExecuted     *proof.Header
+	firstEarlyHeight proof.Height
+	// err stops reading and executing. Executed batches of the ledger are still committed, because aborting their
 	// writes would fail a store that is intact.
 	err error
 }
@@ -79,16 +87,18 @@ func (stages *pipeline) getBatch(stage *serialStage) *openBatch {
 }
 
 func (stages *pipeline) canCommit() bool {
-	return !stages.committing.isRunning && stages.committing.height < stages.executing.height
+	return !stages.committing.isRunning && stages.committing.height < min(stages.executing.height, stages.reading.height)
 }
 
 func (stages *pipeline) canExecute() bool {
-	return !stages.executing.isRunning && stages.err == nil && stages.getBatch(&stages.executing) != nil &&
-		stages.executing.height-stages.committing.height < maxUncommittedCount
+	batch := stages.getBatch(&stages.executing)
+	return !stages.executing.isRunning && stages.err == nil && batch != nil && batch.prepared != nil &&
+		stages.executing.height-stages.committing.height < maxUncommittedCount &&
+		(stages.executing.height < stages.reading.height || stages.canExecuteEarly(batch))
 }
 
 func (stages *pipeline) canExecuteLargeBatch() bool {
-	return stages.canExecute() && stages.getBatch(&stages.executing).countBytes() >= stages.replayer.minOverlapBytes
+	return stages.canExecute() && stages.getBatch(&stages.executing).countBytes() >= stages.replayer.options.MinOverlapBytes
 }
 
 func (stages *pipeline) canRead() bool {
@@ -96,9 +106,11 @@ func (stages *pipeline) canRead() bool {
 	if stages.replayer.speculator.hasColdTables.Load() {
 		maxLength = maxPipelineLength
 	}
-	return !stages.reading.isRunning && stages.err == nil && !stages.isSourceDone &&
+	return !stages.reading.isRunning && !stages.isStopping() &&
 		stages.reading.height-stages.committing.height < maxLength && stages.byteCount < maxPipelineBytes
 }
+
+func (stages *pipeline) isStopping() bool { return stages.err != nil || stages.isSourceDone }
 
 func (stages *pipeline) isFinished() bool {
 	if stages.err != nil {
@@ -113,10 +125,12 @@ func (stages *pipeline) runWorker(ctx context.Context) {
 	for {
 		switch {
 		// Far behind, a worker keeps executing, which has its data in the CPU cache, and another one commits.
-		case stages.canCommit() && (stages.reading.height-stages.executing.height < catchUpLength || !stages.canExecuteLargeBatch()):
+		case stages.canCommit() && (stages.reading.height < stages.executing.height+catchUpLength || !stages.canExecuteLargeBatch()):
 			stages.commitBatch()
 		case stages.canExecute():
 			stages.executeBatch()
+		case stages.findUnpreparedBatch() != nil:
+			stages.prepareBatch(stages.findUnpreparedBatch())
 		case stages.canRead():
 			stages.readBatch(ctx)
 		case stages.isFinished():
@@ -139,19 +153,21 @@ func (stages *pipeline) runStage(stage *serialStage, task func() error) {
 		stage.height++
 	}
 	stages.recordError(err)
+	stages.stageEnded.Broadcast()
 }
 
 func (stages *pipeline) recordError(err error) {
 	stages.err = cmp.Or(stages.err, err)
 	if err != nil {
 		stages.cancel()
+		stages.discardEarlyBatches()
 	}
 }
 
 // unlockAndShareWork wakes a worker if there is a task that is worth it. A commit always is, because
 // execution may wait for it.
 func (stages *pipeline) unlockAndShareWork() {
-	hasTask := stages.canCommit() || stages.canExecuteLargeBatch() || stages.canRead()
+	hasTask := stages.canCommit() || stages.canExecuteLargeBatch() || stages.canRead() || stages.findUnpreparedBatch() != nil
 	stages.mutex.Unlock()
 	if hasTask {
 		stages.taskAvailable.Signal()
@@ -162,38 +178,44 @@ func (stages *pipeline) readBatch(ctx context.Context) {
 	var batch *proof.Batch
 	var membership *proof.Membership
 	height := stages.reading.height
-	stages.runStage(&stages.reading, func() (err error) {
-		if err = ctx.Err(); err == nil {
-			batch, membership, err = stages.source(ctx, height)
-		}
-		return err
-	})
-	if stages.err != nil || batch == nil {
-		stages.isSourceDone, stages.reading.height = true, height
+	stages.reading.isRunning = true
+	stages.unlockAndShareWork()
+	err := ctx.Err()
+	if err == nil {
+		batch, membership, err = stages.source(ctx, height)
+	}
+	stages.mutex.Lock()
+	if stages.recordError(err); stages.err != nil || batch == nil {
+		stages.isSourceDone = true
+		stages.discardEarlyBatches()
 		return
 	}
-	stages.byteCount += len(batch.Encoded)
-	hasBacklog := height > stages.executing.height+1
-	stages.unlockAndShareWork()
-	prepared := stages.replayer.prepareInPipeline(batch, membership, hasBacklog)
-	stages.mutex.Lock()
-	stages.batches[height%maxPipelineLength] = &openBatch{prepared: prepared}
+	wasEarly := stages.confirmEarlyBatch(batch, membership)
+	stages.reading, stages.byteCount = serialStage{height: height + 1}, stages.byteCount+len(batch.Encoded)
+	if !wasEarly {
+		read := &openBatch{batch: batch, membership: membership}
+		stages.batches[height%maxPipelineLength] = read
+		stages.prepareBatch(read)
+	}
 }
 
-// prepareInPipeline uses several goroutines only for a batch that is needed next. Behind a backlog, the
+// prepareBatch uses several goroutines only for a batch that is needed next. Behind a backlog, the
 // other workers provide the parallelism.
-func (replayer *Replayer) prepareInPipeline(batch *proof.Batch, membership *proof.Membership, hasBacklog bool) *Prepared {
-	if prepared := replayer.early.takePrepared(batch, membership); prepared != nil {
-		return prepared
+func (stages *pipeline) prepareBatch(open *openBatch) {
+	batch, workerCount := open.batch, stages.replayer.options.WorkerCount
+	if batch.Header.Height > stages.executing.height+1 {
+		workerCount = 1
 	}
-	if !hasBacklog {
-		return replayer.Prepare(batch, membership)
-	}
-	return replayer.prepareBatch(batch, membership, 1)
+	open.hasBegunPreparing = true
+	stages.unlockAndShareWork()
+	prepared := stages.replayer.prepareBatch(batch, open.membership, workerCount)
+	stages.mutex.Lock()
+	open.prepared = prepared
 }
 
 func (stages *pipeline) executeBatch() {
 	batch := stages.getBatch(&stages.executing)
+	batch.isTentative, stages.lastExecuted = stages.executing.height >= stages.reading.height, &batch.batch.Header
 	stages.runStage(&stages.executing, func() error { return stages.replayer.executeBatch(batch) })
 }
 
@@ -203,7 +225,8 @@ func (stages *pipeline) commitBatch() {
 	var err error
 	stages.runStage(&stages.committing, func() error {
 		if err = batch.commit(); err == nil && !hasFailed {
-			err = stages.onApplied(batch.prepared.Batch, batch.result)
+			batch.result.WasPreparedEarly, batch.result.WasExecutedEarly = batch.wasEarly, batch.isTentative
+			err = stages.onApplied(batch.batch, batch.result)
 		}
 		return nil // The batch has ended either way.
 	})

@@ -18,9 +18,26 @@ func openReplayer(t *testing.T, genesis *proof.Genesis) (*state.Store, *replay.R
 	store, err := state.Open(state.Options{Directory: "state", FS: vfs.NewMem(), CacheBytes: 256 << 10, SyncBytes: 256 << 10})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
-	replayer, err := replay.New(store, genesis, replay.Options{MinOverlapBytes: 1})
+	replayer, err := replay.New(store, genesis, replay.Options{MinOverlapBytes: 1, RewindPause: 2})
 	require.NoError(t, err)
 	return store, replayer
+}
+
+// buildTradeLedger returns a ledger that ends with 300 batches of trades, and the results of its serial replay.
+func buildTradeLedger(t *testing.T, generator *tradeledger.Generator) (batches []*proof.Batch, results []proof.ResultLeaf) {
+	for !generator.IsLoaded(1000) {
+		batches = append(batches, generator.BuildLoadBatch())
+	}
+	for range 300 {
+		batches = append(batches, generator.BuildTradeBatch(tradeledger.Shape{BatchSize: 20, SubmissionSize: 20}))
+	}
+	_, serial := openReplayer(t, generator.Genesis)
+	for _, batch := range batches {
+		result, err := serial.Apply(serial.Prepare(batch, generator.Membership))
+		require.NoError(t, err)
+		results = append(results, result.ResultLeaf)
+	}
+	return batches, results
 }
 
 // Trades write hot rows in consecutive batches, with hints that uncommitted batches have made stale.
@@ -28,21 +45,8 @@ func TestPipelineEqualsSerialReplayAndResumesAfterEachKindOfStop(t *testing.T) {
 	t.Parallel()
 	generator, err := tradeledger.New(1, false)
 	require.NoError(t, err)
-	var batches []*proof.Batch
-	for !generator.IsLoaded(1000) {
-		batches = append(batches, generator.BuildLoadBatch())
-	}
-	for range 300 {
-		batches = append(batches, generator.BuildTradeBatch(tradeledger.Shape{BatchSize: 20, SubmissionSize: 20}))
-	}
-	var expected, actual []proof.ResultLeaf
-	_, serial := openReplayer(t, generator.Genesis)
-	for _, batch := range batches {
-		result, err := serial.Apply(serial.Prepare(batch, generator.Membership))
-		require.NoError(t, err)
-		expected = append(expected, result.ResultLeaf)
-	}
-
+	batches, expected := buildTradeLedger(t, generator)
+	var actual []proof.ResultLeaf
 	store, replayer := openReplayer(t, generator.Genesis)
 	errSource, errObserver := errors.New("source failed"), errors.New("observer failed")
 	for _, expectedErr := range []error{errSource, context.Canceled, errObserver, nil} {

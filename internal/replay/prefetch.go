@@ -30,7 +30,7 @@ type rowRequester struct {
 // prefetchRows continues in the background if it must wait for the disk.
 func (replayer *Replayer) prefetchRows(prepared *Prepared) {
 	prepared.prefetcher = replayer.store.NewPrefetcher()
-	requester := rowRequester{catalog: prepared.assumedCatalog, prefetcher: prepared.prefetcher, plans: replayer.executor.insertPlans}
+	requester := rowRequester{catalog: prepared.assumedCatalog, prefetcher: prepared.prefetcher, plans: &replayer.insertPlans}
 	oldestSnapshot := proof.Height(replayer.oldestSnapshot.Load())
 	for i := range prepared.submissions {
 		submission := &prepared.submissions[i]

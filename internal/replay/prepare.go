@@ -29,7 +29,6 @@ type Prepared struct {
 	// decoders own the lists in the bodies.
 	decoders []*bodyDecoder
 	duration time.Duration
-	isEarly  bool
 }
 
 // bodyDecoder holds the reusable memory of one goroutine that prepares submissions.
@@ -40,6 +39,7 @@ type bodyDecoder struct {
 	submissions     txbody.Slab[preparedSubmission]
 	bodies          txbody.Slab[preparedBody]
 	keyBytes        []byte
+	hasCommands     bool
 }
 
 type preparedSubmission struct {
@@ -71,7 +71,7 @@ const minSubmissionsPerWorker = 2 * signature.GroupLength
 // the batch's height. No result depends on the state that Prepare reads: it may run
 // for several batches at once, and during Apply.
 func (replayer *Replayer) Prepare(batch *proof.Batch, membership *proof.Membership) *Prepared {
-	return replayer.prepareBatch(batch, membership, replayer.workerCount)
+	return replayer.prepareBatch(batch, membership, replayer.options.WorkerCount)
 }
 
 func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Membership, workerCount int) *Prepared {
@@ -118,7 +118,7 @@ func (replayer *Replayer) releaseBodies(prepared *Prepared) {
 		decoder.Reset()
 		decoder.submissions.Reset()
 		decoder.bodies.Reset()
-		decoder.keyBytes = truncateScratch(decoder.keyBytes)
+		decoder.keyBytes, decoder.hasCommands = truncateScratch(decoder.keyBytes), false
 		decoder.derivedRows.Reset()
 		replayer.decoderPool.Put(decoder)
 	}
@@ -135,6 +135,7 @@ func (prepared *Prepared) prepareGroup(start, end int, decoder *bodyDecoder, wor
 			if key := submission.Transactions[j].IdempotencyKey; len(key) > 0 {
 				submission.bodies[j].idempotencyKey = decoder.buildIdempotencyKey(submission.party.ID, key)
 			}
+			decoder.hasCommands = decoder.hasCommands || len(submission.bodies[j].Commands) > 0
 			decoder.resolveBody(&submission.bodies[j], prepared.assumedCatalog, workerCount)
 		}
 	}

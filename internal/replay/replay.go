@@ -32,18 +32,21 @@ type Options struct {
 	MinGapScanTime time.Duration
 	// MaxPrefixRowBytes bounds the cache of the rows that rules read through an index. The default is 8 MiB.
 	MaxPrefixRowBytes int
+	// RewindPause is the number of heights that are not executed early after a rewind. The default is 4,096.
+	RewindPause proof.Height
 }
 
 // Replayer applies batches to a store, of which it must be the only writer.
 type Replayer struct {
 	store            *state.Store
 	genesisDatabases []string
-	workerCount      int
-	minOverlapBytes  int
-	executor         executor
-	decoderPool      sync.Pool
-	early            earlyPreparations
-	speculator       *speculator
+	options          Options
+	// executor is nil from a rewind until the next batch.
+	executor    *executor
+	insertPlans insertPlans
+	decoderPool sync.Pool
+	pipeline    atomic.Pointer[pipeline]
+	speculator  *speculator
 	// oldestSnapshot is that of the conflict window after the last batch.
 	oldestSnapshot atomic.Uint64
 	// loadingCount is the number of batches whose rows are being read in the background.
@@ -62,8 +65,10 @@ type Result struct {
 	PrefetchWaits []PartyWait
 	// SubmissionDurations has the part of Durations.Execute that each submission took.
 	SubmissionDurations []time.Duration
-	// WasPreparedEarly says that the result of PrepareEarly was used.
-	WasPreparedEarly bool
+	// WasPreparedEarly says that the batch came from OfferEarlyBatch, and WasExecutedEarly that its execution began before it was read.
+	WasPreparedEarly, WasExecutedEarly bool
+	// FollowsRewind says that replay has undone another batch of this height.
+	FollowsRewind bool
 }
 
 // StageDurations are the times that this node spent on a batch, without the waits between the stages.
@@ -76,26 +81,35 @@ func (durations StageDurations) Total() time.Duration {
 
 // New returns a Replayer that continues at the store's height.
 func New(store *state.Store, genesis *proof.Genesis, options Options) (*Replayer, error) {
-	window, err := loadWindow(store)
-	if err != nil {
-		return nil, fmt.Errorf("rebuild the conflict window at height=%d: %w", store.Height(), err)
-	}
 	if options.WorkerCount <= 0 {
 		options.WorkerCount = runtime.GOMAXPROCS(0)
 	}
-	speculator := newSpeculator(store)
-	return &Replayer{
-		store: store, speculator: speculator, genesisDatabases: genesis.Databases, workerCount: options.WorkerCount,
-		minOverlapBytes: cmp.Or(options.MinOverlapBytes, defaultMinOverlapBytes),
-		decoderPool:     sync.Pool{New: func() any { return new(bodyDecoder) }},
-		executor: executor{
-			store: store, speculator: speculator, window: window, workerCount: options.WorkerCount, budgets: map[proof.PartyID]catalog.WorkBudget{},
-			sequences:   sequenceCache{groups: map[uint64]*cachedSequenceGroup{}},
-			gaps:        indexGaps{minScanTime: cmp.Or(options.MinGapScanTime, defaultMinGapScanTime)},
-			prefixRows:  prefixRowCache{maxBytes: cmp.Or(options.MaxPrefixRowBytes, defaultMaxPrefixRowBytes)},
-			insertPlans: new(insertPlans),
-		},
-	}, nil
+	options.MinOverlapBytes, options.RewindPause = cmp.Or(options.MinOverlapBytes, defaultMinOverlapBytes), cmp.Or(options.RewindPause, defaultRewindPause)
+	replayer := &Replayer{
+		store: store, speculator: newSpeculator(store), genesisDatabases: genesis.Databases, options: options,
+		decoderPool: sync.Pool{New: func() any { return new(bodyDecoder) }},
+	}
+	if err := replayer.loadExecutor(); err != nil {
+		return nil, err
+	}
+	return replayer, nil
+}
+
+// loadExecutor derives all of the executor's state from the store, which must have no uncommitted batch.
+func (replayer *Replayer) loadExecutor() error {
+	store, options := replayer.store, &replayer.options
+	window, err := loadWindow(store)
+	if err != nil {
+		return fmt.Errorf("rebuild the conflict window at height=%d: %w", store.Height(), err)
+	}
+	replayer.executor = &executor{
+		store: store, speculator: replayer.speculator, window: window, workerCount: options.WorkerCount, budgets: map[proof.PartyID]catalog.WorkBudget{},
+		sequences:   sequenceCache{groups: map[uint64]*cachedSequenceGroup{}},
+		gaps:        indexGaps{minScanTime: cmp.Or(options.MinGapScanTime, defaultMinGapScanTime)},
+		prefixRows:  prefixRowCache{maxBytes: cmp.Or(options.MaxPrefixRowBytes, defaultMaxPrefixRowBytes)},
+		insertPlans: &replayer.insertPlans,
+	}
+	return nil
 }
 
 // Apply applies the batch at the store's height plus 1. It must not be called concurrently.
@@ -103,7 +117,7 @@ func New(store *state.Store, genesis *proof.Genesis, options Options) (*Replayer
 // No content of a transaction or submission causes an error. An error means that the batch is out of
 // order, that its format version needs a newer release, or that the store has failed.
 func (replayer *Replayer) Apply(prepared *Prepared) (*Result, error) {
-	batch := &openBatch{prepared: prepared}
+	batch := &openBatch{batch: prepared.Batch, prepared: prepared}
 	if err := replayer.executeBatch(batch); err != nil {
 		return nil, err
 	}
@@ -113,14 +127,22 @@ func (replayer *Replayer) Apply(prepared *Prepared) (*Result, error) {
 	return batch.result, nil
 }
 
-// openBatch is a batch between its preparation and its commit.
+// openBatch is a batch between its arrival and its commit.
 type openBatch struct {
-	prepared *Prepared
-	writer   *state.Writer
-	result   *Result
+	batch      *proof.Batch
+	membership *proof.Membership
+	prepared   *Prepared
+	writer     *state.Writer
+	result     *Result
+	// verdict belongs to an early batch. It is closed once that is confirmed or isDiscarded is set.
+	verdict chan struct{}
+	// verdictWait is the time for which the execution has waited for verdict.
+	verdictWait time.Duration
+	// isTentative says that the execution began before the verdict.
+	hasBegunPreparing, wasEarly, isTentative, isDiscarded bool
 }
 
-func (batch *openBatch) countBytes() int { return len(batch.prepared.Batch.Encoded) }
+func (batch *openBatch) countBytes() int { return len(batch.batch.Encoded) }
 
 func wrapBatchError(prepared *Prepared, err error) error {
 	return fmt.Errorf("replay the batch at height=%d: %w", prepared.Batch.Header.Height, err)
@@ -128,17 +150,30 @@ func wrapBatchError(prepared *Prepared, err error) error {
 
 // executeBatch decides the outcomes of batch and queues its writes. After an error, the batch has ended.
 func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
+	followsRewind := replayer.executor == nil
+	if followsRewind {
+		if err := replayer.loadExecutor(); err != nil {
+			return err
+		}
+	}
 	timer := replayer.store.StartStallTimer()
 	if batch.prepared.rowsLoaded != nil {
 		<-batch.prepared.rowsLoaded
 	}
-	batch.result = &Result{DiskWait: timer.GetStallTime()}
+	batch.result = &Result{DiskWait: timer.GetStallTime(), FollowsRewind: followsRewind}
 	batch.writer, err = replayer.store.Begin()
 	if err != nil {
 		return wrapBatchError(batch.prepared, err)
 	}
+	if batch.isTentative {
+		batch.writer.SetTentative(batch.waitForVerdict)
+	}
 	replayer.executor.beginBatch(batch.writer, batch.prepared)
-	batch.result.Outcomes, err = replayer.computeOutcomes(batch.prepared, batch.result)
+	batch.result.Outcomes, err = replayer.computeOutcomes(batch)
+	if err != nil && batch.writer.WaitForConfirmation() != nil {
+		batch.writer.Seal()
+		return nil
+	}
 	if err != nil {
 		batch.writer.Abort(err)
 		return wrapBatchError(batch.prepared, err)
@@ -146,8 +181,7 @@ func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
 	batch.writer.SetCatalog(replayer.executor.catalog)
 	batch.writer.Seal()
 	replayer.releaseBodies(batch.prepared)
-	batch.result.WasPreparedEarly = batch.prepared.isEarly
-	batch.result.Durations = StageDurations{Prepare: batch.prepared.duration, Execute: time.Since(timer.StartTime)}
+	batch.result.Durations = StageDurations{Prepare: batch.prepared.duration, Execute: time.Since(timer.StartTime) - batch.verdictWait}
 	batch.result.DiskWait += replayer.executor.stallTime
 	replayer.oldestSnapshot.Store(uint64(replayer.executor.window.getOldestSnapshot()))
 	return nil
@@ -164,8 +198,8 @@ func (batch *openBatch) commit() (err error) {
 	return nil
 }
 
-func (replayer *Replayer) computeOutcomes(prepared *Prepared, result *Result) (outcomes []proof.Outcome, err error) {
-	executor := &replayer.executor
+func (replayer *Replayer) computeOutcomes(batch *openBatch) (outcomes []proof.Outcome, err error) {
+	executor, prepared, result := replayer.executor, batch.prepared, batch.result
 	if executor.header.Height != executor.writer.Height() {
 		return nil, fmt.Errorf("expected height=%d", executor.writer.Height())
 	}
@@ -193,13 +227,13 @@ func (replayer *Replayer) computeOutcomes(prepared *Prepared, result *Result) (o
 	}
 	outcomes = make([]proof.Outcome, 0, executor.header.TransactionCount)
 	result.SubmissionDurations = make([]time.Duration, len(prepared.submissions))
-	startTime, elapsed := time.Now(), time.Duration(0)
+	startTime, elapsed := time.Now().Add(-batch.verdictWait), time.Duration(0)
 	for i := range prepared.submissions {
 		prefetchSubmissions(prepared.submissions[i:])
 		if outcomes, err = executor.executeSubmission(outcomes, &prepared.submissions[i], result.Submissions[i]); err != nil {
 			return nil, err
 		}
-		result.SubmissionDurations[i] = time.Since(startTime) - elapsed
+		result.SubmissionDurations[i] = time.Since(startTime) - batch.verdictWait - elapsed
 		elapsed += result.SubmissionDurations[i]
 	}
 	if err := executor.storeUsage(); err != nil {

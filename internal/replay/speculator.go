@@ -120,6 +120,13 @@ func (speculator *speculator) finishBatch(prepared *Prepared) (isUnused bool) {
 	return prepared.runningTaskCount == 0
 }
 
+// rewind accepts the batches above height again.
+func (speculator *speculator) rewind(height proof.Height) {
+	speculator.mutex.Lock()
+	defer speculator.mutex.Unlock()
+	speculator.finishedHeight, speculator.batches = height, nil
+}
+
 // handleStall moves the lead to the executor, which has just waited for the disk.
 func (speculator *speculator) handleStall(stalled progress, stallTime time.Duration) {
 	isTolerated := speculator.toleratedStalls.AllowN(time.Now(), int(stallTime))

@@ -126,7 +126,7 @@ func (s *Session) readReplicaState(replica cluster.Node, last history.LedgerEntr
 func (s *Session) collectCounters(replica cluster.Node) {
 	metrics, err := replica.GetMetrics(s.t.Context())
 	require.NoError(s.t, err, replica.Name)
-	for _, name := range []string{"slot_commits", "lease_requests", "early_aborts", "server_retries", "early_batches", "planned_statements"} {
+	for _, name := range []string{"slot_commits", "lease_requests", "early_aborts", "server_retries", "early_batches", "early_executions", "replay_rewinds", "planned_statements"} {
 		s.Statistics.AddCount("since the nodes' last start: "+name, int(metrics["vinterdb_"+name+"_total"]))
 	}
 	if metrics["vinterdb_pruned_height"] > 0 {

@@ -53,7 +53,7 @@ func (node *partyNode) replayInRealTime(ctx context.Context, lastHeight proof.He
 			if err != nil {
 				return err
 			}
-			node.replayer.PrepareEarly(batch, node.ledger.Membership().At(height))
+			node.replayer.OfferEarlyBatch(batch, node.ledger.Membership().At(height))
 			arrivals <- batch
 		}
 		return nil

@@ -64,15 +64,17 @@ type Node struct {
 	replayMeter *replayMeter
 	roots       *rootChecker // nil on a verifier
 	// isRebuilding is set while a damaged state awaits its replacement.
-	isRebuilding      atomic.Bool
-	runtime           *node.Runtime
-	options           Options
-	corruption        atomic.Pointer[error]
-	replayer          atomic.Pointer[replay.Replayer]
-	committedCount    atomic.Uint64
-	abortedCount      atomic.Uint64
-	earlyBatchCount   atomic.Uint64
-	stalledBatchCount atomic.Uint64
+	isRebuilding        atomic.Bool
+	runtime             *node.Runtime
+	options             Options
+	corruption          atomic.Pointer[error]
+	replayer            atomic.Pointer[replay.Replayer]
+	committedCount      atomic.Uint64
+	abortedCount        atomic.Uint64
+	earlyBatchCount     atomic.Uint64
+	earlyExecutionCount atomic.Uint64
+	rewindCount         atomic.Uint64
+	stalledBatchCount   atomic.Uint64
 
 	pruningPassCount atomic.Uint64
 	maxSealedHeight  atomic.Uint64
@@ -104,7 +106,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	}
 	partyNode.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
 		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger, Trace: runtime.CommitTrace,
-		OnEvidence: partyNode.ForkDetector.ReportEvidence, IsOverloaded: partyNode.isOverloaded, OnEarlyBatch: partyNode.prepareEarly,
+		OnEvidence: partyNode.ForkDetector.ReportEvidence, IsOverloaded: partyNode.isOverloaded, OnEarlyBatch: partyNode.offerEarlyBatch,
 		CheckBranch: partyNode.ForkDetector.CheckBranch, WaitForSpace: runtime.Disk.WaitForSpace,
 	})
 	partyNode.Comparer = integrity.NewComparer(partyNode.ForkDetector)
@@ -116,6 +118,8 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", partyNode.committedCount.Load)
 	runtime.RegisterCounter("aborted_transactions_total", "Replayed transactions of all parties that aborted.", partyNode.abortedCount.Load)
 	runtime.RegisterCounter("early_batches_total", "Replayed batches whose preparation began before their checkpoint arrived.", partyNode.earlyBatchCount.Load)
+	runtime.RegisterCounter("early_executions_total", "Replayed batches whose execution began before their checkpoint arrived.", partyNode.earlyExecutionCount.Load)
+	runtime.RegisterCounter("replay_rewinds_total", "Times that replay undid early batches because the log had replaced them.", partyNode.rewindCount.Load)
 	runtime.RegisterCounter("disk_stalled_batches_total", "Replayed batches whose execution waited for a read from the disk.", partyNode.stalledBatchCount.Load)
 	runtime.RegisterCounter("pruning_passes_total", "Attempts to delete or seal expired history.", partyNode.pruningPassCount.Load)
 	runtime.RegisterGauge("pruned_height", "Height below which this node may read history from its verifier.", func() float64 { return float64(partyNode.GetStatus().PrunedHeight) })

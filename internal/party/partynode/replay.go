@@ -38,6 +38,13 @@ func (partyNode *Node) replayLedger(ctx context.Context, onApplied func(*proof.B
 		if result.WasPreparedEarly {
 			partyNode.earlyBatchCount.Add(1)
 		}
+		if result.WasExecutedEarly {
+			partyNode.earlyExecutionCount.Add(1)
+		}
+		if result.FollowsRewind {
+			partyNode.rewindCount.Add(1)
+			partyNode.runtime.Logger.Info("undid early batches that the log has replaced", "height", batch.Header.Height)
+		}
 		if result.DiskWait > 0 {
 			partyNode.stalledBatchCount.Add(1)
 		}
@@ -52,10 +59,10 @@ func (partyNode *Node) replayLedger(ctx context.Context, onApplied func(*proof.B
 	})
 }
 
-// prepareEarly shortens the replay that commits wait for. None waits for a verifier.
-func (partyNode *Node) prepareEarly(batch *proof.Batch) {
+// offerEarlyBatch shortens the replay that commits wait for. None waits for a verifier.
+func (partyNode *Node) offerEarlyBatch(batch *proof.Batch) {
 	if replayer := partyNode.replayer.Load(); replayer != nil && partyNode.runtime.Self.Role == proof.RoleReplica {
-		replayer.PrepareEarly(batch, partyNode.Ledger.Membership().Latest())
+		replayer.OfferEarlyBatch(batch, partyNode.Ledger.Membership().Latest())
 	}
 }
 

@@ -41,10 +41,11 @@ type Writer struct {
 	catalog *catalog.Catalog
 	buffers *batchBuffers // nil once the batch has ended.
 	// base is the newest snapshot at Begin, and previous has the batches above it, oldest first.
-	base         *Snapshot
-	previous     []*batchBuffers
-	recentTables [16]recentTable
-	idleIterator *Iterator // May be nil.
+	base           *Snapshot
+	previous       []*batchBuffers
+	recentTables   [16]recentTable
+	idleIterator   *Iterator    // May be nil.
+	waitForVerdict func() error // Set for a tentative batch.
 
 	hasWritten, holdsWriteMutex, isSealed bool
 }
@@ -79,11 +80,14 @@ func (writer *Writer) Seal() {
 }
 
 // WaitForPrevious returns nil once the previous height is the store's newest, and takes Store.writeMutex for
-// the rest of the batch. It also waits if the disk has fallen two sync points behind.
+// the rest of the batch. It also waits for a tentative batch's confirmation, and if the disk has fallen two sync points behind.
 func (writer *Writer) WaitForPrevious() error {
 	store := writer.store
 	if writer.holdsWriteMutex {
 		return store.Err()
+	}
+	if err := writer.WaitForConfirmation(); err != nil {
+		return err
 	}
 	if err := store.WaitForHeight(context.Background(), writer.height-1); err != nil {
 		return err
@@ -126,12 +130,15 @@ func (writer *Writer) Catalog() *catalog.Catalog { return writer.catalog }
 // SetCatalog sets the catalog of the next snapshot. It must match the rows of the system tables.
 func (writer *Writer) SetCatalog(changed *catalog.Catalog) { writer.catalog = changed }
 
-// Put appends a version, which cannot be undone. The slices of write must stay unchanged until this batch,
+// Put appends a version, which only Rewind can undo. The slices of write must stay unchanged until this batch,
 // and each one that begins before its Commit, has ended. The secondary indexes of schema, which may be nil,
 // are exactly those that have an entry for the row. It may also be nil if no entry changes.
 func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof.VersionIndex, error) {
 	target := writer.findTable(id)
 	if target == nil {
+		if err := writer.WaitForConfirmation(); err != nil {
+			return 0, err
+		}
 		target = writer.store.addTable(tableManifest{id: id}, tablePruning{})
 		clear(writer.recentTables[:])
 	}

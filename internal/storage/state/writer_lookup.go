@@ -315,7 +315,9 @@ func (writer *Writer) openIterator(id table.ID, schema *table.Schema, bounds Ran
 		err = writer.buffers.useTable(target).applyWrites()
 	}
 	if err != nil {
-		writer.store.setFailure(err)
+		if !errors.Is(err, ErrDiscarded) {
+			writer.store.setFailure(err)
+		}
 		return &Iterator{entries: entryIterator{entrySources: entrySources{err: err}}}
 	}
 	return writer.acquireIterator().open(target.getCounts(), writer.height, schema, bounds, includesTombstones)
