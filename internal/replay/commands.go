@@ -42,6 +42,8 @@ func (executor *executor) stageCommands(commands []txbody.Command) (affectedRows
 
 func (run *commandRun) stageCommand(command txbody.Command) error {
 	switch command := command.(type) {
+	case txbody.ReportRun:
+		return run.reportRun(command.Run)
 	case txbody.CreateDatabase:
 		return run.createDatabase(command)
 	case txbody.AlterDatabase:

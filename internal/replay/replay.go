@@ -218,6 +218,7 @@ func (replayer *Replayer) computeOutcomes(batch *openBatch) (outcomes []proof.Ou
 	if err := executor.loadUsage(); err != nil {
 		return nil, err
 	}
+	initialStoredMiB := executor.sumStoredMiB()
 	result.Submissions, err = executor.admitSubmissions(prepared)
 	if err != nil {
 		return nil, err
@@ -237,6 +238,9 @@ func (replayer *Replayer) computeOutcomes(batch *openBatch) (outcomes []proof.Ou
 		elapsed += result.SubmissionDurations[i]
 	}
 	if err := executor.storeUsage(); err != nil {
+		return nil, err
+	}
+	if err := executor.markBoundary(initialStoredMiB); err != nil {
 		return nil, err
 	}
 	return outcomes, executor.finishBatch()

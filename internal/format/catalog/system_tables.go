@@ -79,6 +79,7 @@ var (
 var systemTables = [...]*table.Schema{
 	nil, Tables, Databases, Views, Jobs, JobResults, Sequences, IdempotencyKeys, PartyRecords, Counters, Votes, Window, WorkBudgets,
 	DatabasePolicies, AutoIncrementUsage, Usage, SequenceGroups,
+	BasesID: Bases, RunReports, Runs,
 }
 
 func defineNumber(name string) table.Column {

@@ -2,6 +2,7 @@ package txbody
 
 import (
 	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/keyrun"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -158,6 +159,8 @@ func readCommand(reader *canon.Reader, remainingColumnIDs *int) Command {
 		return DropView{Database: reader.ReadString(), Name: reader.ReadString()}
 	case tagReserveAutoIncrement:
 		return ReserveAutoIncrement{Table: table.ID(reader.ReadUvarint()), Count: reader.ReadUvarint(), Minimum: reader.ReadUvarint()}
+	case tagReportRun:
+		return ReportRun{keyrun.ReadBaseRun(reader)}
 	case tagSetDatabasePolicy:
 		return readSetDatabasePolicy(reader)
 	case tagFenceIdempotencyKey:

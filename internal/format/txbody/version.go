@@ -34,6 +34,8 @@ func (write *Write) getEncodingVersion() uint32 {
 
 func getCommandVersion(command Command) uint32 {
 	switch command := command.(type) {
+	case ReportRun:
+		return 4
 	case CreateDatabase:
 		return command.Collation.GetFormatVersion()
 	case AlterDatabase:
