@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -31,6 +32,8 @@ type CommitRequest struct {
 	Expiry  proof.Timestamp
 	// NeedsReceipt announces that the caller will request the receipt at once.
 	NeedsReceipt bool
+	// Parker, unless nil, suspends the caller until the outcome is known.
+	Parker notify.Parker
 }
 
 // CommitResult describes an ordered transaction, whether it committed or aborted.

@@ -76,7 +76,7 @@ func (r *replica) orderTransaction(ctx context.Context, request txn.CommitReques
 			Party: r.Party(), Nonce: rand.Uint64(), User: request.User, Expiry: cmp.Or(request.Expiry, current.timestamp.Add(transactionLifetime)),
 			IdempotencyKey: []byte(request.IdempotencyKey), Attachments: request.Attachments, Body: request.Body,
 		},
-		Waiter: commitWaiter{sender: sender, needsReceipt: request.NeedsReceipt, wake: make(chan struct{}, 1)},
+		Waiter: commitWaiter{sender: sender, needsReceipt: request.NeedsReceipt, parker: request.Parker, wake: make(chan struct{}, 1)},
 	}
 	if err := commit.Transaction.Validate(); err != nil {
 		return txn.CommitResult{}, err

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
 	"github.com/vinterhall/vinterdb/internal/txn"
 )
@@ -29,12 +30,17 @@ type commitWaiter struct {
 	isReleased atomic.Bool
 	// wake has a capacity of 1. It is signaled on release, and once by slowCommitTimer.
 	wake chan struct{}
+	// parker, unless nil, waits for the first signal.
+	parker notify.Parker
 }
 
 func (waiter *commitWaiter) sendSignal() {
 	select {
 	case waiter.wake <- struct{}{}:
 	default:
+	}
+	if waiter.parker != nil {
+		waiter.parker.Unpark()
 	}
 }
 
@@ -75,6 +81,9 @@ func (timer *slowCommitTimer) signalWaiters() {
 func (r *replica) waitForOutcome(ctx context.Context, commit *pendingCommit) (txn.CommitResult, error) {
 	waiter := &commit.Waiter
 	r.slowCommits.addWaiter(waiter)
+	for waiter.parker != nil && len(waiter.wake) == 0 {
+		waiter.parker.Park()
+	}
 	<-waiter.wake
 	for waited := commitPollInterval; !waiter.isReleased.Load(); waited += commitPollInterval {
 		select {

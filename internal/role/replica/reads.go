@@ -2,8 +2,10 @@ package replica
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -15,40 +17,62 @@ const maxWaitingReads = 1024
 type waitingRead struct {
 	start          time.Time
 	promisedHeight proof.Height
-	// isStale has a capacity of 1, and receives the result of BeginRead.
-	isStale chan bool
+	parker         notify.Parker
+	// isStale is valid once isDecided is set.
+	isStale   bool
+	isDecided atomic.Bool
+}
+
+func (read *waitingRead) setResult(isStale bool) {
+	read.isStale = isStale
+	read.isDecided.Store(true)
+	read.parker.Unpark()
 }
 
 // BeginRead returns false once a new snapshot contains every commit that a node of this party has
 // answered, or true if the node is stale. It waits only while the node lags; see package sibling.
 func (r *replica) BeginRead(ctx context.Context) (isStale bool) {
+	return r.BeginReadWithParker(ctx, nil)
+}
+
+// BeginReadWithParker is BeginRead, and waits with parker unless that is nil.
+func (r *replica) BeginReadWithParker(ctx context.Context, parker notify.Parker) (isStale bool) {
 	start, promisedHeight := r.siblings.BeginRead()
 	isStale, isDecided := r.decideRead(start, promisedHeight)
 	if isDecided {
 		return isStale
 	}
-	read := waitingRead{start, promisedHeight, make(chan bool, 1)}
+	read := &waitingRead{start: start, promisedHeight: promisedHeight, parker: notify.EnsureParker(parker)}
 	select {
 	case r.waitingReads <- read:
 	case <-ctx.Done():
 	case <-r.readsStopped:
 	}
 	select {
-	case isStale = <-read.isStale:
-		return isStale
-	case <-ctx.Done():
 	case <-r.readsStopped:
+		return true
+	default:
 	}
-	return true
+	defer context.AfterFunc(ctx, read.parker.Unpark)()
+	for !read.isDecided.Load() {
+		if ctx.Err() != nil {
+			return true
+		}
+		read.parker.Park()
+	}
+	return read.isStale
 }
 
 // releaseReads decides the waiting reads in order. If each watched the node's state itself, all would wake for
 // each batch and each report, and take the CPU time from the replay that they wait for.
 func (r *replica) releaseReads(ctx context.Context) error {
-	defer close(r.readsStopped)
 	for {
 		select {
 		case <-ctx.Done():
+			close(r.readsStopped)
+			for len(r.waitingReads) > 0 {
+				(<-r.waitingReads).setResult(true)
+			}
 			return nil
 		case read := <-r.waitingReads:
 			var isStale bool
@@ -56,7 +80,7 @@ func (r *replica) releaseReads(ctx context.Context) error {
 				isStale, isDecided = r.decideRead(read.start, read.promisedHeight)
 				return isDecided
 			})
-			read.isStale <- isStale || err != nil
+			read.setResult(isStale || err != nil)
 		}
 	}
 }

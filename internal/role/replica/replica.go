@@ -56,7 +56,7 @@ type replica struct {
 
 	applied        atomic.Pointer[appliedState]
 	appliedChanged notify.Signal
-	waitingReads   chan waitingRead
+	waitingReads   chan *waitingRead
 	readsStopped   chan struct{}
 	// server is nil until the node listens for SQL clients.
 	server     atomic.Pointer[sql.Server]
@@ -74,7 +74,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	if runtime.Config.SQL.Listen == "" {
 		return errors.New("a replica node needs the [sql] section in its configuration")
 	}
-	r := &replica{runtime: runtime, waitingReads: make(chan waitingRead, maxWaitingReads), readsStopped: make(chan struct{})}
+	r := &replica{runtime: runtime, waitingReads: make(chan *waitingRead, maxWaitingReads), readsStopped: make(chan struct{})}
 	r.advancer = newSnapshotAdvancer(r.runtime.Logger)
 	r.pacer = newReplayPacer(func() bool { return r.Store().IsSyncLate() })
 	r.partyNode, err = partynode.Open(ctx, runtime, partynode.Options{IsSlow: func() bool { return r.siblings.GetWithdrawal() >= sibling.LeftCommitPath }})

@@ -23,7 +23,7 @@ func computeBusyPollerLimit(threadCount int) int {
 
 // pollUntilReady reports whether a socket has become ready. It needs the mutex, and releases it meanwhile.
 func (dispatcher *Dispatcher) pollUntilReady(current *worker) bool {
-	if int(dispatcher.busyPollerCount.Load()) >= dispatcher.busyPollerLimit || dispatcher.isClosed {
+	if int(dispatcher.busyPollerCount.Load()) >= dispatcher.busyPollerLimit || dispatcher.isClosed || dispatcher.pollInterval.Load() != 0 {
 		return false
 	}
 	dispatcher.busyPollerCount.Add(1)
@@ -51,11 +51,11 @@ func (dispatcher *Dispatcher) pollUntilReady(current *worker) bool {
 	return dispatcher.ready.countSockets() > 0
 }
 
-// updateNotifications lets events wake the Go runtime's poller only while no worker polls.
+// updateNotifications lets events wake the Go runtime's poller only while neither a worker nor the timer polls.
 func (dispatcher *Dispatcher) updateNotifications() (hasUnreportedEvents bool) {
 	dispatcher.notifierMutex.Lock()
 	defer dispatcher.notifierMutex.Unlock()
-	hasPollers := dispatcher.busyPollerCount.Load() > 0
+	hasPollers := dispatcher.busyPollerCount.Load() > 0 || dispatcher.pollInterval.Load() != 0
 	if hasPollers == dispatcher.isNotifierDisabled || dispatcher.notifierDescriptor < 0 {
 		return false
 	}

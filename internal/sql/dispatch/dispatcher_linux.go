@@ -21,25 +21,32 @@ const maxEventsPerPoll = 256
 // grows to the number of handlers that run or block at the same time.
 type Dispatcher struct {
 	epollDescriptor int
-	// notifier is an epoll set that contains only epollDescriptor. It lets the Go runtime wait for events, so that an
+	// notifier is an epoll set of epollDescriptor, eventDescriptor and timerDescriptor. It lets the Go runtime wait for events, so that an
 	// idle dispatcher occupies no thread.
 	notifier *os.File
 	// notifierMutex guards notifierDescriptor, which is -1 after Close, and isNotifierDisabled.
 	notifierMutex      sync.Mutex
 	notifierDescriptor int
 	isNotifierDisabled bool
-	// eventDescriptor is an eventfd in the epoll set, for requestPoll.
-	eventDescriptor int
-	goroutines      sync.WaitGroup
+	// eventDescriptor is an eventfd for requestPoll, and timerDescriptor a timerfd that expires at each pollInterval.
+	eventDescriptor, timerDescriptor int
+	// pollInterval is a time.Duration. Unless it is 0, the timer starts each poll, and the sockets' events wake no thread.
+	pollInterval atomic.Int64
+	goroutines   sync.WaitGroup
 
 	mutex sync.Mutex
 	// sockets is indexed by descriptor.
 	sockets []*Socket
-	// Whenever ready is not empty, a woken worker or a requested poll will visit it. So a socket never
-	// waits for a handler that blocks.
+	// Whenever ready is not empty, a woken worker, a requested poll or the timer will visit it. So a socket
+	// waits for at most pollInterval for a handler that blocks.
 	ready readyQueue
 	// idleWorkers is a stack, so the worker with the warmest memory runs next.
 	idleWorkers []*worker
+	// idleCoroutines is a stack too.
+	idleCoroutines []*coroutine
+	// wokenWorkerCount workers have been woken and have not run yet.
+	wokenWorkerCount int
+	coalescer        coalescer
 	// handlerStart is when a worker last took a socket from ready.
 	handlerStart    time.Time
 	isPollRequested bool
@@ -77,19 +84,19 @@ func NewDispatcher() (*Dispatcher, error) {
 	return dispatcher, nil
 }
 
-// createEpollSet sets epollDescriptor and eventDescriptor, to -1 where it fails.
+// createEpollSet sets epollDescriptor, eventDescriptor and timerDescriptor, to -1 where it fails.
 func (dispatcher *Dispatcher) createEpollSet() error {
-	var epollErr, eventErr error
+	var epollErr, eventErr, timerErr error
 	dispatcher.epollDescriptor, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	dispatcher.eventDescriptor, eventErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
-	if err := errors.Join(epollErr, eventErr); err != nil {
-		return err
+	dispatcher.timerDescriptor, timerErr = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	err := errors.Join(epollErr, eventErr, timerErr)
+	for _, descriptor := range []int{dispatcher.epollDescriptor, dispatcher.eventDescriptor, dispatcher.timerDescriptor} {
+		if err == nil {
+			err = unix.EpollCtl(dispatcher.notifierDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN})
+		}
 	}
-	dispatcher.setSocket(dispatcher.eventDescriptor, nil)
-	return errors.Join(
-		dispatcher.watchDescriptor(dispatcher.eventDescriptor, unix.EPOLLIN),
-		unix.EpollCtl(dispatcher.notifierDescriptor, unix.EPOLL_CTL_ADD, dispatcher.epollDescriptor, &unix.EpollEvent{Events: unix.EPOLLIN}),
-	)
+	return err
 }
 
 // Close stops the dispatcher's goroutines. Call it after every Serve has returned.
@@ -105,7 +112,10 @@ func (dispatcher *Dispatcher) Close() {
 	}
 	dispatcher.mutex.Unlock()
 	dispatcher.goroutines.Wait()
-	_, _ = unix.Close(dispatcher.epollDescriptor), unix.Close(dispatcher.eventDescriptor) // Either may be -1.
+	for _, idle := range dispatcher.idleCoroutines {
+		idle.stop()
+	}
+	_, _, _ = unix.Close(dispatcher.epollDescriptor), unix.Close(dispatcher.eventDescriptor), unix.Close(dispatcher.timerDescriptor) // Each may be -1.
 }
 
 // watchDescriptor adds descriptor to the epoll set, edge-triggered.
@@ -115,9 +125,16 @@ func (dispatcher *Dispatcher) watchDescriptor(descriptor int, events uint32) err
 
 // pollEvents delivers all pending events.
 func (dispatcher *Dispatcher) pollEvents(events []unix.EpollEvent) {
+	if dispatcher.pollInterval.Load() != 0 {
+		resetCounter(dispatcher.timerDescriptor) // The kernel starts the next interval only then.
+	}
 	for count := len(events); count == len(events); {
 		count = readEvents(dispatcher.epollDescriptor, events)
 		dispatcher.mutex.Lock()
+		if dispatcher.isPollRequested {
+			dispatcher.isPollRequested = false
+			resetCounter(dispatcher.eventDescriptor)
+		}
 		dispatcher.deliverEvents(events[:count])
 		dispatcher.unlockAndStartTimeSlice()
 	}
@@ -137,7 +154,6 @@ func readEvents(epollDescriptor int, events []unix.EpollEvent) int {
 
 // deliverEvents needs the mutex. The caller ensures that a worker visits the ready sockets.
 func (dispatcher *Dispatcher) deliverEvents(events []unix.EpollEvent) {
-	dispatcher.isPollRequested = false
 	for _, event := range events {
 		if socket := dispatcher.sockets[event.Fd]; socket != nil {
 			cpucache.PrefetchValue(&socket.state)
@@ -152,7 +168,11 @@ func (dispatcher *Dispatcher) deliverEvents(events []unix.EpollEvent) {
 		}
 		if socket.deliverEvent(event.Events) {
 			dispatcher.ready.addSocket(socket, now)
+			dispatcher.coalescer.requestCount++
 		}
+	}
+	if interval, isNew := dispatcher.coalescer.computeInterval(now); isNew {
+		dispatcher.setPollInterval(interval)
 	}
 }
 
@@ -168,7 +188,11 @@ func (dispatcher *Dispatcher) setSocket(descriptor int, socket *Socket) {
 
 func (dispatcher *Dispatcher) queueSocket(socket *Socket) {
 	dispatcher.mutex.Lock()
-	dispatcher.ready.addSocket(socket, time.Now())
+	now := time.Now()
+	if socket.parked != nil {
+		dispatcher.coalescer.parkedDuration += now.Sub(socket.parkTime)
+	}
+	dispatcher.ready.addSocket(socket, now)
 	dispatcher.unlockAndStartTimeSlice()
 }
 
@@ -176,8 +200,13 @@ func (dispatcher *Dispatcher) queueSocket(socket *Socket) {
 func (dispatcher *Dispatcher) requestPoll() {
 	if !dispatcher.isPollRequested {
 		dispatcher.isPollRequested = true
-		// Each write is an event. The counter is never read, because it cannot reach its limit of 2^64.
 		increment := uint64(1)
 		_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(dispatcher.eventDescriptor), uintptr(unsafe.Pointer(&increment)), unsafe.Sizeof(increment))
 	}
+}
+
+// resetCounter reads an eventfd or a timerfd, which fails only if its counter is 0.
+func resetCounter(descriptor int) {
+	var count uint64
+	_, _, _ = unix.RawSyscall(unix.SYS_READ, uintptr(descriptor), uintptr(unsafe.Pointer(&count)), unsafe.Sizeof(count))
 }

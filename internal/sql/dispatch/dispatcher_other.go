@@ -29,3 +29,9 @@ func (socket *Socket) useDescriptor(use func(descriptor int)) error {
 }
 
 func (*Socket) hasHungUp() bool { return false }
+
+// Park implements notify.Parker.
+func (socket *Socket) Park() { socket.inlineParker.Park() }
+
+// Unpark implements notify.Parker.
+func (socket *Socket) Unpark() { socket.inlineParker.Unpark() }

@@ -21,7 +21,7 @@ type readySocket struct {
 func (queue *readyQueue) countSockets() int { return len(queue.prioritized) + len(queue.ordinary) }
 
 func (queue *readyQueue) addSocket(socket *Socket, now time.Time) {
-	if socket.hasPriority {
+	if socket.hasPriority || socket.parked != nil {
 		queue.prioritized = append(queue.prioritized, readySocket{socket, now})
 	} else {
 		queue.ordinary = append(queue.ordinary, readySocket{socket, now})

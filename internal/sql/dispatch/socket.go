@@ -2,7 +2,8 @@
 //
 // With a goroutine per connection, each request starts on a stack and on buffers that have left the CPU's
 // caches. Here the most recently used worker handles the next connection that has input. A handler may still
-// block for as long as it needs, because another worker then takes over the queue.
+// block for as long as it needs, because another worker then takes over the queue. For its frequent waits it
+// uses Socket.Park, which wakes no thread.
 // journal/connection-dispatch.md has the measurements.
 package dispatch
 
@@ -12,6 +13,8 @@ import (
 	"os"
 	"sync"
 	"syscall"
+
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 )
 
 // ErrNoInput is the result of a Read that would have waited; see SetPolling. It is a timeout, after which
@@ -26,7 +29,7 @@ type Handler interface {
 }
 
 // Socket is a connection that Serve can move to a Dispatcher. Deadlines apply only before that. Only Close,
-// IsDisconnected and the address methods may run concurrently with other methods.
+// IsDisconnected, Unpark and the address methods may run concurrently with other methods.
 type Socket struct {
 	attachment
 	isPolling, hasPriority, isOverdue bool
@@ -34,6 +37,8 @@ type Socket struct {
 	mutex sync.Mutex
 	// Conn is the accepted connection. Set it before any method is called.
 	net.Conn
+	// inlineParker serves Park and Unpark outside a Dispatcher.
+	inlineParker notify.GoroutineParker
 }
 
 // SetPolling selects whether Read returns ErrNoInput instead of waiting. It has no effect on a socket

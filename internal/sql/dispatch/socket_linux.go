@@ -7,6 +7,7 @@ import (
 	"net"
 	"runtime/debug"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -35,7 +36,14 @@ type attachment struct {
 	mayHaveInput bool
 	descriptor   int
 	handler      Handler
-	wake         chan struct{}
+	// hasDispatcher is set from the first call of the handler to the end of the last.
+	hasDispatcher atomic.Bool
+	dispatcher    *Dispatcher
+	// running is the coroutine of the current call of the handler. parked is the same while the handler is parked, since parkTime.
+	running, parked *coroutine
+	parkState       atomic.Uint32
+	parkTime        time.Time
+	wake            chan struct{}
 	// finished receives nil after the last call of the handler, or a description of its panic.
 	finished chan error
 }
@@ -60,6 +68,9 @@ func (socket *Socket) Serve(dispatcher *Dispatcher, handler Handler) error {
 	if err := dispatcher.watchDescriptor(socket.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP); err != nil {
 		return fmt.Errorf("add a socket to the epoll set: %w", err)
 	}
+	socket.dispatcher = dispatcher
+	socket.hasDispatcher.Store(true)
+	defer socket.hasDispatcher.Store(false)
 	dispatcher.queueSocket(socket)
 	if cause := <-socket.finished; cause != nil {
 		panic(cause)
@@ -128,7 +139,9 @@ func (socket *Socket) deliverEvent(events uint32) (isReady bool) {
 }
 
 // runHandler calls the handler until no event has arrived during its call.
-func (socket *Socket) runHandler(isOverdue bool) {
+func (socket *Socket) runHandler(running *coroutine) {
+	socket.running = running
+	isOverdue := running.isOverdue
 	defer func() {
 		if cause := recover(); cause != nil {
 			socket.finished <- fmt.Errorf("%v\n%s", cause, debug.Stack())

@@ -27,9 +27,9 @@ type worker struct {
 	timeSliceEnd time.Time
 }
 
-// unlockAndStartTimeSlice wakes a worker if a socket is ready.
+// unlockAndStartTimeSlice wakes a worker if a socket is ready, unless one is about to run anyway.
 func (dispatcher *Dispatcher) unlockAndStartTimeSlice() {
-	if dispatcher.ready.countSockets() == 0 {
+	if dispatcher.ready.countSockets() == 0 || dispatcher.wokenWorkerCount > 0 && dispatcher.pollInterval.Load() != 0 {
 		dispatcher.mutex.Unlock()
 		return
 	}
@@ -40,9 +40,10 @@ func (dispatcher *Dispatcher) unlockAndStartTimeSlice() {
 	first.wake <- struct{}{}
 }
 
-// unlockAndWakeSuccessor ensures that current has a successor that has not run yet, if a socket is ready.
+// unlockAndWakeSuccessor ensures that current has a successor that has not run yet, if more sockets are ready than
+// current should serve alone.
 func (dispatcher *Dispatcher) unlockAndWakeSuccessor(current *worker) {
-	if dispatcher.ready.countSockets() == 0 || current.successor != nil && current.successor.predecessor == current {
+	if dispatcher.ready.countSockets() <= int(time.Duration(dispatcher.pollInterval.Load())/typicalHandlerDuration) || current.successor != nil && current.successor.predecessor == current {
 		dispatcher.mutex.Unlock()
 		return
 	}
@@ -53,6 +54,7 @@ func (dispatcher *Dispatcher) unlockAndWakeSuccessor(current *worker) {
 }
 
 func (dispatcher *Dispatcher) takeIdleWorker() (idle *worker) {
+	dispatcher.wokenWorkerCount++
 	if last := len(dispatcher.idleWorkers) - 1; last >= 0 {
 		idle, dispatcher.idleWorkers = dispatcher.idleWorkers[last], dispatcher.idleWorkers[:last]
 		return idle
@@ -67,6 +69,7 @@ func (dispatcher *Dispatcher) runWorker(current *worker) {
 		<-current.wake
 		dispatcher.mutex.Lock()
 		current.predecessor = nil
+		dispatcher.wokenWorkerCount--
 		dispatcher.runReadySockets(current)
 		isClosed = dispatcher.isClosed
 		if !isClosed {
@@ -92,8 +95,25 @@ func (dispatcher *Dispatcher) runReadySockets(current *worker) {
 		}
 		dispatcher.handlerStart = now
 		socket, isOverdue := dispatcher.ready.takeSocket(now)
+		running := socket.parked
+		if socket.parked = nil; running == nil {
+			running = dispatcher.takeIdleCoroutine()
+			running.socket, running.isOverdue = socket, isOverdue
+		}
 		dispatcher.unlockAndWakeSuccessor(current)
-		socket.runHandler(isOverdue)
+		isParked := running.runUntilParked(now)
 		dispatcher.mutex.Lock()
+		if !isParked {
+			dispatcher.idleCoroutines = append(dispatcher.idleCoroutines, running)
+		}
 	}
+}
+
+func (dispatcher *Dispatcher) takeIdleCoroutine() (idle *coroutine) {
+	last := len(dispatcher.idleCoroutines) - 1
+	if last < 0 {
+		return newCoroutine()
+	}
+	idle, dispatcher.idleCoroutines = dispatcher.idleCoroutines[last], dispatcher.idleCoroutines[:last]
+	return idle
 }

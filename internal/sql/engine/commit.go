@@ -69,6 +69,7 @@ func (session *Session) commitTransaction() error {
 		}
 	}
 	transaction.ReleaseMemory()
+	request.Parker = session.conn.GetParker()
 	result, err := session.engine.node.Commit(session.Context(), request)
 	if err != nil {
 		return err

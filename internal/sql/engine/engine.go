@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/base/priority"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
@@ -49,6 +50,8 @@ type Node interface {
 	// BeginRead is called before a statement takes a snapshot. Unless it reports
 	// the node as stale, the snapshot has every write that the party acknowledged.
 	BeginRead(ctx context.Context) (isStale bool)
+	// BeginReadWithParker is BeginRead for a caller that waits with parker.
+	BeginReadWithParker(ctx context.Context, parker notify.Parker) (isStale bool)
 	// Commit orders a transaction and returns once this node has applied it.
 	Commit(ctx context.Context, request txn.CommitRequest) (txn.CommitResult, error)
 	// SubmitAborted orders a transaction that has lost conflict, without waiting. The channel receives its position, or 0 if it gets none.

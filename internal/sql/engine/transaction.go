@@ -22,7 +22,7 @@ const (
 
 // beginRead waits for the party's acknowledged writes, and reloads the user's account.
 func (session *Session) beginRead() (isStale bool, err error) {
-	isStale = session.engine.node.BeginRead(session.Context())
+	isStale = session.engine.node.BeginReadWithParker(session.Context(), session.conn.GetParker())
 	user, err := session.engine.accounts.findAccount(session.userName)
 	if err != nil {
 		return isStale, err

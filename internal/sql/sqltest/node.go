@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
@@ -73,6 +74,11 @@ func (simulated *Node) Party() proof.PartyID { return simulated.party }
 
 // BeginRead implements engine.Node.
 func (simulated *Node) BeginRead(context.Context) bool { return simulated.IsStale.Load() }
+
+// BeginReadWithParker implements engine.Node.
+func (simulated *Node) BeginReadWithParker(ctx context.Context, _ notify.Parker) bool {
+	return simulated.BeginRead(ctx)
+}
 
 // Commit implements engine.Node.
 func (simulated *Node) Commit(_ context.Context, request txn.CommitRequest) (txn.CommitResult, error) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
@@ -91,6 +92,9 @@ func (conn *Conn) IsOverdue() bool { return conn.socket.IsOverdue() }
 
 // SetPriority selects whether the next command precedes those of ordinary connections. Granting it resets IsOverdue.
 func (conn *Conn) SetPriority(hasPriority bool) { conn.socket.SetPriority(hasPriority) }
+
+// GetParker returns the cheapest way for the running command to wait. Only the goroutine that the Session's method was called on may park.
+func (conn *Conn) GetParker() notify.Parker { return &conn.socket }
 
 // RemoteAddr returns the client's network address.
 func (conn *Conn) RemoteAddr() net.Addr { return conn.socket.RemoteAddr() }

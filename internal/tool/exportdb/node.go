@@ -3,6 +3,7 @@ package exportdb
 import (
 	"context"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
@@ -28,6 +29,8 @@ func (readOnlyNode) Scheduler() txn.Scheduler                          { return 
 func (readOnlyNode) ListAlarms() []alarmstore.Alarm                    { return nil }
 func (readOnlyNode) ListContendedKeys() []engine.ContendedKey          { return nil }
 func (readOnlyNode) GetCountersignedHeight(proof.PartyID) proof.Height { return 0 }
+
+func (readOnlyNode) BeginReadWithParker(context.Context, notify.Parker) (isStale bool) { return false }
 
 // PeekAutoIncrement returns the initial value, because an export has no counter.
 func (readOnlyNode) PeekAutoIncrement(table.ID) (uint64, error) { return 1, nil }

@@ -1,0 +1,103 @@
+package dispatch
+
+import (
+	"io"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+func TestPollIntervalFollowsTheParkedTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		requestCount             int
+		meanParkedTime, expected time.Duration
+	}{
+		"short transactions at a distant log": {1300, 8 * time.Millisecond, 500 * time.Microsecond},
+		"stalled log":                         {1300, time.Second, maxPollInterval},
+		"long transactions":                   {1300, time.Millisecond, 0},
+		"few requests":                        {100, 8 * time.Millisecond, 0},
+		"no request":                          {0, 0, 0},
+	} {
+		start := time.Now()
+		measured := coalescer{periodStart: start, requestCount: test.requestCount, parkedDuration: time.Duration(test.requestCount) * test.meanParkedTime}
+		_, isNew := measured.computeInterval(start.Add(coalescingPeriod - 1))
+		require.False(t, isNew, name)
+		actual, isNew := measured.computeInterval(start.Add(coalescingPeriod))
+		require.True(t, isNew, name)
+		require.Equal(t, test.expected, actual, name)
+	}
+}
+
+// forcePollInterval keeps interval until the test ends.
+func forcePollInterval(dispatcher *Dispatcher, interval time.Duration) {
+	dispatcher.mutex.Lock()
+	defer dispatcher.mutex.Unlock()
+	dispatcher.coalescer.periodStart = time.Now().Add(time.Hour)
+	dispatcher.setPollInterval(interval)
+}
+
+// The handlers park, block or answer at once, while the poll interval changes. Unpark arrives before, during and after Park.
+func TestNoRequestIsLostWhileThePollIntervalChanges(t *testing.T) {
+	dispatcher := startDispatcher(t)
+	var clients errgroup.Group
+	for index := range uint64(64) {
+		var socket atomic.Pointer[Socket]
+		client, handler := openConnection(t, dispatcher, func(line []byte) []byte {
+			if delay := rand.N(time.Millisecond); line[0] == 'b' {
+				time.Sleep(delay)
+			} else if line[0] == 'p' {
+				var isReleased atomic.Bool
+				time.AfterFunc(delay/50, func() {
+					isReleased.Store(true)
+					socket.Load().Unpark()
+					socket.Load().Unpark()
+				})
+				for !isReleased.Load() {
+					socket.Load().Park()
+				}
+			}
+			return line
+		})
+		socket.Store(&handler.socket)
+		random := rand.New(rand.NewPCG(index, 0))
+		clients.Go(func() (err error) {
+			for round := 0; round < 100 && err == nil; round++ {
+				err = exchangeBytes(client, []byte([]string{"park\n", "block\n", "echo\n", "park\npark\n"}[random.IntN(4)]), random)
+			}
+			return err
+		})
+	}
+	result := make(chan error)
+	go func() { result <- clients.Wait() }()
+	for round := 0; ; round++ {
+		forcePollInterval(dispatcher, time.Duration(round%2)*minPollInterval)
+		select {
+		case err := <-result:
+			require.NoError(t, err)
+			return
+		case <-time.After(3 * time.Millisecond):
+		}
+	}
+}
+
+func TestBlockedHandlerDoesNotStopCoalescedPolls(t *testing.T) {
+	dispatcher, started, release := startDispatcher(t), make(chan struct{}), make(chan struct{})
+	defer close(release)
+	forcePollInterval(dispatcher, minPollInterval)
+	blocked, _ := openConnection(t, dispatcher, func(line []byte) []byte {
+		close(started)
+		<-release
+		return line
+	})
+	other, _ := openConnection(t, dispatcher, echoLine)
+	random := rand.New(rand.NewPCG(1, 0))
+	require.NoError(t, exchangeBytes(other, []byte("first\n"), random))
+	_, err := io.WriteString(blocked, "block\n")
+	require.NoError(t, err)
+	<-started
+	require.NoError(t, exchangeBytes(other, []byte("second\n"), random))
+}
