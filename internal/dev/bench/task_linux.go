@@ -2,9 +2,9 @@ package bench
 
 import (
 	"container/heap"
-	"errors"
 	"iter"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -60,11 +60,11 @@ func runTasks(tasks []*task) error {
 	events := make([]unix.EpollEvent, 256)
 	eventCount, isCoalescing, checkTime := 0, false, time.Now()
 	for loop.unfinishedCount > 0 {
-		readyCount, err := unix.EpollWait(descriptor, events, 0)
-		if errors.Is(err, unix.EINTR) {
+		readyCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(descriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+		if errno == unix.EINTR {
 			continue
-		} else if err != nil {
-			return err
+		} else if errno != 0 {
+			return errno
 		}
 		for _, event := range events[:readyCount] {
 			t := tasks[event.Fd]
@@ -77,7 +77,7 @@ func runTasks(tasks []*task) error {
 		for len(loop.sleepers) > 0 && !loop.sleepers[0].wakeTime.After(now) {
 			loop.resumeTask(heap.Pop(&loop.sleepers).(*task))
 		}
-		eventCount += readyCount
+		eventCount += int(readyCount)
 		if now.After(checkTime) {
 			isCoalescing = len(tasks) >= coalescingTaskCount && eventCount >= coalescingEventCount
 			eventCount, checkTime = 0, now.Add(deadlineCheckInterval)
@@ -103,7 +103,9 @@ func (l *eventLoop) resumeTask(t *task) {
 // waitForWork ignores errors, because the caller tolerates an early return.
 func (l *eventLoop) waitForWork(isCoalescing bool, deadline time.Time) {
 	if isCoalescing {
-		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(coalescingDelay))), nil)
+		// An ordinary system call would make the runtime's monitor thread poll, at a quarter of the generator's CPU time.
+		delay := unix.NsecToTimespec(int64(coalescingDelay))
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&delay)), 0, 0)
 		return
 	}
 	timeout := time.Until(deadline)
