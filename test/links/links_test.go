@@ -1,6 +1,7 @@
 package links_test
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 )
 
 const (
@@ -131,4 +133,31 @@ func BenchmarkOutage(b *testing.B) {
 		slowest = max(slowest, measureRecovery(observer.stop(outageEnd), outageEnd, time.Second))
 	}
 	b.ReportMetric(slowest.Seconds(), "recovery-s")
+}
+
+// BenchmarkHandover stops the leader with SIGTERM ten times, under 500 transactions per second at 30 ms.
+// It reports the median of the slowest commit of each handover.
+func BenchmarkHandover(b *testing.B) {
+	network := startNetwork(b, cluster.Options{Topology: cluster.Topology{PartyCount: 1}, RoundTrip: roundTrip})
+	var maxLatencies []time.Duration
+	for range 10 {
+		observer := network.startLoad("party1-replica1", 500, 1)
+		time.Sleep(2 * time.Second)
+		var leaderName string
+		for _, name := range []string{"log1", "log2", "log3"} {
+			if *network.WaitForStatus(name, func(status httpapi.Status) bool { return status.Leader != nil }).Leader {
+				leaderName = name
+			}
+		}
+		start := time.Now()
+		network.StopNodes(leaderName)
+		time.Sleep(300 * time.Millisecond)
+		slowest := slices.MaxFunc(observer.stop(start), func(first, second commit) int { return cmp.Compare(first.latency, second.latency) })
+		maxLatencies = append(maxLatencies, slowest.latency)
+		network.StartNodes(leaderName)
+	}
+	slices.Sort(maxLatencies)
+	b.Log(maxLatencies)
+	b.ReportMetric(maxLatencies[len(maxLatencies)/2].Seconds()*1000, "slowest-ms")
+	b.ReportMetric(0, "ns/op")
 }

@@ -39,6 +39,9 @@ type submitter struct {
 
 	mutex   sync.Mutex
 	tracker *submit.Tracker[commitWaiter]
+	// hasLeader follows the log's events, so that nothing overtakes the tracker's repetitions. Without a leader,
+	// transactions stay queued, where a timeout has a certain result.
+	hasLeader bool
 	// plannedSendTime is when run wakes by itself, or zero if it does not.
 	plannedSendTime time.Time
 	// totalQueueTime sums the waits of the transactions since the last submission, up to lastUpdateTime.
@@ -115,25 +118,33 @@ func (s *submitter) requestProbe() { s.updateTracker(s.tracker.RequestProbe) }
 func (s *submitter) observeLoss() { s.updateTracker(func() { s.tracker.ObserveLoss(time.Now()) }) }
 
 func (s *submitter) handleLogEvent(event logclient.Event) {
-	if event.Kind != logclient.EventRejected {
-		for _, sender := range []*submitter{s, s.slotted} {
-			sender.updateTracker(func() { sender.tracker.SetPaused(s.log.IsFull()) })
-		}
+	if event.Kind == logclient.EventRejected {
+		s.findSender(event.ID).observeRejection(event)
+		return
 	}
-	switch event.Kind {
-	case logclient.EventLeaderChanged:
-		s.requestProbe()
-		s.slotted.updateTracker(func() {
-			if s.slotted.tracker.PendingCount() > 0 {
-				s.slotted.tracker.RequestProbe()
+	for _, sender := range []*submitter{s, s.slotted} {
+		sender.updateTracker(func() {
+			sender.hasLeader = event.Kind != logclient.EventLeaderLost
+			sender.tracker.SetPaused(s.log.IsFull())
+			if event.Kind == logclient.EventLeaderChanged {
+				sender.tracker.ObserveLeaderChange()
 			}
 		})
-	case logclient.EventRejected:
-		if errors.Is(event.Err, logclient.ErrInvalid) {
-			s.runtime.Logger.Warn("the log refused a submission", "sequence", event.ID, "error", event.Err)
-		}
-		s.findSender(event.ID).observeLoss()
 	}
+	if event.Kind == logclient.EventLeaderChanged {
+		s.requestProbe()
+	}
+}
+
+func (s *submitter) observeRejection(event logclient.Event) {
+	if errors.Is(event.Err, logclient.ErrNoLeader) {
+		s.updateTracker(func() { s.tracker.ObserveRedirection(event.ID) })
+		return
+	}
+	if errors.Is(event.Err, logclient.ErrInvalid) {
+		s.runtime.Logger.Warn("the log refused a submission", "sequence", event.ID, "error", event.Err)
+	}
+	s.observeLoss()
 }
 
 func (s *submitter) run(ctx context.Context) error {
@@ -156,13 +167,10 @@ func (s *submitter) run(ctx context.Context) error {
 func (s *submitter) sendIfDue() (time.Duration, bool) {
 	for {
 		membership, now := s.runtime.Endpoint.Membership(), time.Now()
-		// Without a leader, transactions stay queued, where a timeout has a certain result.
-		// EventLeaderChanged ends the wait.
-		hasLeader := s.log.HasLeader()
 		s.mutex.Lock()
 		sendTime, isDue := s.tracker.GetSendTime()
 		s.plannedSendTime = time.Time{}
-		if !isDue || !hasLeader {
+		if !isDue || !s.hasLeader {
 			s.mutex.Unlock()
 			return 0, false
 		}

@@ -4,7 +4,8 @@
 // reorder or repeat submissions. Replay accepts a submission only if it belongs to the node's current
 // incarnation and has a greater sequence than the last accepted one. So once the origin has replayed
 // an accepted submission, every earlier one that was not accepted never will be, and only then are
-// its transactions sent again. The log's own word that it dropped a submission is never relied on.
+// its transactions sent under another sequence. The log's own word that it dropped a submission only
+// makes the origin repeat that submission under the same sequence.
 package submit
 
 import (
@@ -84,6 +85,11 @@ type Tracker[Waiter any] struct {
 	lastSendTime         time.Time
 	backoffEnd           time.Time
 	needsProbe, isPaused bool
+	// The leader has got the sequences above previousLeaderSequence. redirectedSequence is the first of them
+	// that it has refused because it no longer leads, or 0.
+	previousLeaderSequence, redirectedSequence uint64
+	// repetitions are the elements of sent that the new leader must get first.
+	repetitions []sentSubmission[Waiter]
 	// Each submission spends budgetInterval of the node's budget, which is used up to budgetUsedUntil.
 	budgetInterval  time.Duration
 	budgetUsedUntil time.Time
@@ -162,6 +168,8 @@ func (tracker *Tracker[Waiter]) GetSendTime() (time.Time, bool) {
 	hasTransactions := tracker.HasQueuedTransactions()
 	var interval time.Duration
 	switch {
+	case len(tracker.repetitions) > 0:
+		return tracker.lastSendTime, true
 	case hasTransactions && len(tracker.sent) > 0:
 		// The timers of an idle Go process would round a fraction of a millisecond up.
 		interval = min(maxBusyInterval, busyIntervalPerTransaction*time.Duration(tracker.pendingCount)).Truncate(time.Millisecond)
@@ -177,31 +185,39 @@ func (tracker *Tracker[Waiter]) GetSendTime() (time.Time, bool) {
 
 func findLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
-// TakeSubmission returns the next submission: the registration, the oldest queued transactions, or
-// an empty probe. The caller sets SignedTime, signs it and sends it.
+// TakeSubmission returns the next submission: a repetition, the registration, the oldest queued
+// transactions, or an empty probe. The caller sets SignedTime, signs it and sends it.
 func (tracker *Tracker[Waiter]) TakeSubmission(now time.Time, limits proof.Limits) proof.Submission {
 	tracker.lastSendTime, tracker.needsProbe = now, false
+	if len(tracker.repetitions) > 0 {
+		repeated := tracker.repetitions[0]
+		tracker.repetitions = slices.Delete(tracker.repetitions, 0, 1)
+		return tracker.buildSubmission(repeated)
+	}
 	tracker.budgetUsedUntil = findLatest(tracker.budgetUsedUntil, now).Add(tracker.budgetInterval)
-	submission := proof.Submission{Node: tracker.config.Node, Incarnation: tracker.config.Incarnation}
 	if !tracker.IsRegistered() {
-		submission.PreviousIncarnation = tracker.ledgerIncarnation
-		return submission
+		return proof.Submission{Node: tracker.config.Node, Incarnation: tracker.config.Incarnation, PreviousIncarnation: tracker.ledgerIncarnation}
 	}
 	tracker.lastSequence++
-	submission.Sequence = tracker.lastSequence
-	if tracker.isPaused {
-		return submission
+	next := sentSubmission[Waiter]{sequence: tracker.lastSequence}
+	if !tracker.isPaused {
+		next.entries = tracker.takeEntries(limits)
 	}
-	entries := tracker.takeEntries(limits)
-	if len(entries) == 0 {
-		return submission
+	if len(next.entries) > 0 {
+		tracker.sent = append(tracker.sent, next)
 	}
-	submission.Transactions = make([]proof.Transaction, len(entries))
-	submission.TransactionHashes = make([]proof.Hash, len(entries))
-	for index, entry := range entries {
+	return tracker.buildSubmission(next)
+}
+
+func (tracker *Tracker[Waiter]) buildSubmission(content sentSubmission[Waiter]) proof.Submission {
+	submission := proof.Submission{Node: tracker.config.Node, Incarnation: tracker.config.Incarnation, Sequence: content.sequence}
+	if len(content.entries) > 0 {
+		submission.Transactions = make([]proof.Transaction, len(content.entries))
+		submission.TransactionHashes = make([]proof.Hash, len(content.entries))
+	}
+	for index, entry := range content.entries {
 		submission.Transactions[index], submission.TransactionHashes[index] = entry.Transaction, entry.Hash
 	}
-	tracker.sent = append(tracker.sent, sentSubmission[Waiter]{submission.Sequence, entries})
 	return submission
 }
 
@@ -231,6 +247,27 @@ func (tracker *Tracker[Waiter]) RequestProbe() { tracker.needsProbe = true }
 // ObserveLoss reports that a submission was not sent, or that the log says it dropped one.
 func (tracker *Tracker[Waiter]) ObserveLoss(now time.Time) {
 	tracker.needsProbe, tracker.backoffEnd = true, now.Add(lossBackoff)
+}
+
+// ObserveRedirection reports that a log node has refused a submission because it no longer leads.
+func (tracker *Tracker[Waiter]) ObserveRedirection(sequence uint64) {
+	tracker.needsProbe = true
+	if sequence > tracker.previousLeaderSequence && (tracker.redirectedSequence == 0 || sequence < tracker.redirectedSequence) {
+		tracker.redirectedSequence = sequence
+	}
+}
+
+// ObserveLeaderChange makes a submission due that settles the unanswered ones. After a handover, that would cost each a
+// second commit latency. So the first one that the previous leader refused, and all later ones, are repeated instead.
+func (tracker *Tracker[Waiter]) ObserveLeaderChange() {
+	tracker.needsProbe, tracker.repetitions = tracker.needsProbe || tracker.pendingCount > 0, nil
+	for _, submission := range tracker.sent {
+		isCanceled := slices.ContainsFunc(submission.entries, func(entry *Entry[Waiter]) bool { return entry.state == stateSentAndCanceled })
+		if tracker.redirectedSequence != 0 && submission.sequence >= tracker.redirectedSequence && !isCanceled {
+			tracker.repetitions = append(tracker.repetitions, submission)
+		}
+	}
+	tracker.previousLeaderSequence, tracker.redirectedSequence = tracker.lastSequence, 0
 }
 
 // ObserveIncarnation reports the node's incarnation in the replayed state: once at the start, and
@@ -271,6 +308,10 @@ func (tracker *Tracker[Waiter]) ObserveAccepted(sequence uint64) (accepted []*En
 		}
 	}
 	tracker.sent = slices.Delete(tracker.sent, 0, settledCount)
+	tracker.repetitions = slices.DeleteFunc(tracker.repetitions, func(submission sentSubmission[Waiter]) bool { return submission.sequence <= sequence })
+	if sequence >= tracker.redirectedSequence {
+		tracker.redirectedSequence = 0
+	}
 	tracker.queue = slices.Insert(tracker.queue, 0, lost...)
 	return accepted
 }

@@ -58,6 +58,11 @@ func TestEachTransactionExecutesOnceOnAnUnreliableLog(t *testing.T) {
 			}
 			index := random.IntN(len(inTransit))
 			submission := inTransit[index]
+			if random.IntN(10) == 0 { // The log may order a submission although it refuses it.
+				tracker.ObserveRedirection(submission.Sequence)
+			} else if random.IntN(10) == 0 {
+				tracker.ObserveLeaderChange()
+			}
 			if isDuplicated := random.IntN(5) == 0; !isDuplicated {
 				inTransit = slices.Delete(inTransit, index, index+1)
 			}
@@ -128,4 +133,28 @@ func TestSubmissionIntervalGrowsWithPendingTransactions(t *testing.T) {
 
 func TestForeignRegistrationSupersedesTracker(t *testing.T) {
 	require.ErrorIs(t, newRegisteredTracker(t, 1).ObserveIncarnation(incarnation+1), submit.ErrSuperseded)
+}
+
+func TestNewLeaderFirstGetsTheSubmissionsFromTheRefusedOneOn(t *testing.T) {
+	tracker := newRegisteredTracker(t, 10)
+	var sent []proof.Submission
+	for index := range 4 {
+		entry := newEntry(index)
+		require.NoError(t, tracker.Enqueue(entry))
+		sent = append(sent, tracker.TakeSubmission(startTime, proof.DefaultLimits()))
+		if index == 2 {
+			require.False(t, tracker.Cancel(entry))
+		}
+	}
+	require.NoError(t, tracker.Enqueue(newEntry(4)))
+	tracker.ObserveRedirection(sent[1].Sequence)
+	tracker.ObserveLeaderChange()
+	for _, expected := range []proof.Submission{sent[1], sent[3]} {
+		sendTime, _ := tracker.GetSendTime()
+		require.Equal(t, startTime, sendTime)
+		require.Equal(t, expected, tracker.TakeSubmission(startTime, proof.DefaultLimits()))
+	}
+	tracker.ObserveRedirection(sent[3].Sequence) // It comes from the previous leader.
+	tracker.ObserveLeaderChange()
+	require.Equal(t, sent[3].Sequence+1, tracker.TakeSubmission(startTime, proof.DefaultLimits()).Sequence)
 }
