@@ -77,15 +77,6 @@ func (batch *Batch) commitContent(header *Header) {
 	header.ConfigChangeHash = batch.ConfigChange.Hash()
 }
 
-// HashSubmissions returns the leaf hashes under Header.SubmissionRoot.
-func (batch *Batch) HashSubmissions() []Hash {
-	hashes := make([]Hash, len(batch.Submissions))
-	for index := range batch.Submissions {
-		hashes[index] = batch.Submissions[index].Hash()
-	}
-	return hashes
-}
-
 // DecodeBatch decodes a batch without copying, hashes each transaction once, and checks that the
 // header commits to exactly this content. The number of allocations is independent of the number of
 // transactions without attachments. It checks no signature.
@@ -153,6 +144,7 @@ func decodeUncheckedBatch(encoded []byte, hasContents bool) (*Batch, error) {
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("decode batch at height=%d: %w", header.Height, err)
 	}
+	hashSubmissions(batch.Submissions)
 	return batch, nil
 }
 

@@ -161,9 +161,15 @@ func (outcome *Outcome) Hash() Hash {
 
 // ComputeOutcomesRoot returns the root over a batch's outcomes, given in position order.
 func ComputeOutcomesRoot(outcomes []Outcome) Hash {
+	const chunkLevel = 8
 	var frontier merkle.Frontier
-	for index := range outcomes {
-		frontier.Append(outcomes[index].Hash())
+	var leaves [1 << chunkLevel]Hash
+	for chunk := range slices.Chunk(outcomes, len(leaves)) {
+		for index := range chunk {
+			leaves[index] = chunk[index].Hash()
+		}
+		// The root of a last, shorter chunk takes the position of a whole one.
+		frontier.AppendSubtree(chunkLevel, merkle.ComputeRoot(leaves[:len(chunk)]), nil)
 	}
 	return frontier.Root()
 }

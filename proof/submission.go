@@ -91,8 +91,11 @@ func (summary *SubmissionSummary) appendMessage(buffer []byte, membership *Membe
 // Hash returns the submission's leaf hash under Header.SubmissionRoot.
 func (summary *SubmissionSummary) Hash() Hash {
 	var scratch [SubmissionOverheadBytes + merkle.HashSize]byte
-	content := append(summary.appendPrefix(scratch[:0]), summary.TransactionRoot[:]...)
-	return merkle.HashLeaf(append(content, summary.Signature[:]...))
+	return merkle.HashLeaf(summary.appendLeaf(scratch[:0]))
+}
+
+func (summary *SubmissionSummary) appendLeaf(buffer []byte) []byte {
+	return append(append(summary.appendPrefix(buffer), summary.TransactionRoot[:]...), summary.Signature[:]...)
 }
 
 // Verify checks that a replica or verifier of membership signed the submission in membership's
@@ -195,6 +198,7 @@ func decodeSubmission(encoded []byte, hasContents bool) (Submission, error) {
 	if err := decoder.reader.Finish(); err != nil {
 		return Submission{}, fmt.Errorf("decode submission: %w", err)
 	}
+	hashSubmissions(submissions[:])
 	return submissions[0], nil
 }
 
@@ -209,6 +213,7 @@ type submissionDecoder struct {
 	attachments  []Attachment
 }
 
+// read leaves the hashes to hashSubmissions.
 func (decoder *submissionDecoder) read(submission *Submission) {
 	reader := &decoder.reader
 	start := reader.Offset()
@@ -234,7 +239,7 @@ func (decoder *submissionDecoder) read(submission *Submission) {
 		if reader.Err() != nil {
 			return
 		}
-		submission.hashTransactions(decoder.hashes[:count:count])
+		submission.TransactionHashes = decoder.hashes[:count:count]
 		decoder.transactions, decoder.hashes = decoder.transactions[count:], decoder.hashes[count:]
 	}
 	if listsAttachments {
@@ -242,7 +247,6 @@ func (decoder *submissionDecoder) read(submission *Submission) {
 			reader.Failf("submission has tag=%d but no attachment", tag)
 		}
 	}
-	submission.TransactionRoot = merkle.ComputeRoot(submission.TransactionHashes)
 	reader.ReadInto(submission.Signature[:])
 	submission.Encoded = decoder.input[start:reader.Offset():reader.Offset()]
 }

@@ -80,7 +80,11 @@ func (summary *TransactionSummary) Hash() Hash {
 
 func (transaction *Transaction) hashEnvelope(bodyHash Hash) Hash {
 	var scratch [TransactionOverheadBytes + merkle.HashSize]byte
-	return merkle.HashLeaf(append(transaction.appendEnvelope(scratch[:0]), bodyHash[:]...))
+	return merkle.HashLeaf(transaction.appendLeaf(scratch[:0], &bodyHash))
+}
+
+func (transaction *Transaction) appendLeaf(buffer []byte, bodyHash *Hash) []byte {
+	return append(transaction.appendEnvelope(buffer), bodyHash[:]...)
 }
 
 func (transaction *Transaction) appendEnvelope(buffer []byte) []byte {

@@ -62,6 +62,17 @@ func (prepared *Prepared) hasCommands() bool {
 	return slices.ContainsFunc(prepared.decoders, func(decoder *bodyDecoder) bool { return decoder.hasCommands })
 }
 
+// hashResults shortens the commit of an executed batch that still waits for its checkpoint.
+func (stages *pipeline) hashResults(batch *openBatch) {
+	batch.isHashing = true
+	stages.unlockAndShareWork()
+	startTime := time.Now()
+	batch.writer.HashResults(batch.result.Outcomes)
+	batch.result.Durations.Commit = time.Since(startTime)
+	stages.mutex.Lock()
+	batch.isHashing = false
+}
+
 // confirmEarlyBatch reports whether the early batch at the height that is being read is batch. If not, no trace of it remains on return.
 func (stages *pipeline) confirmEarlyBatch(batch *proof.Batch, membership *proof.Membership) (isConfirmed bool) {
 	height := stages.reading.height

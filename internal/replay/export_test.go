@@ -18,7 +18,7 @@ func (replayer *Replayer) IsIdle() bool {
 	defer stages.mutex.Unlock()
 	next := stages.getBatch(&stages.executing)
 	return stages.executing.isRunning && stages.executing.height >= stages.reading.height ||
-		!stages.executing.isRunning && !stages.canExecute() && !stages.committing.isRunning && !stages.canCommit() && (next == nil || next.prepared != nil)
+		!stages.executing.isRunning && !stages.canExecute() && stages.committing.height >= min(stages.executing.height, stages.reading.height) && (next == nil || next.prepared != nil)
 }
 
 // DropDerivedRows makes the executor derive everything itself.

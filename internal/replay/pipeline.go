@@ -87,7 +87,8 @@ func (stages *pipeline) getBatch(stage *serialStage) *openBatch {
 }
 
 func (stages *pipeline) canCommit() bool {
-	return !stages.committing.isRunning && stages.committing.height < min(stages.executing.height, stages.reading.height)
+	return !stages.committing.isRunning && stages.committing.height < min(stages.executing.height, stages.reading.height) &&
+		!stages.getBatch(&stages.committing).isHashing
 }
 
 func (stages *pipeline) canExecute() bool {
@@ -217,6 +218,9 @@ func (stages *pipeline) executeBatch() {
 	batch := stages.getBatch(&stages.executing)
 	batch.isTentative, stages.lastExecuted = stages.executing.height >= stages.reading.height, &batch.batch.Header
 	stages.runStage(&stages.executing, func() error { return stages.replayer.executeBatch(batch) })
+	if batch.batch.Header.Height >= stages.reading.height && !batch.isDiscarded && stages.err == nil {
+		stages.hashResults(batch)
+	}
 }
 
 func (stages *pipeline) commitBatch() {

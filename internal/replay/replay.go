@@ -139,7 +139,7 @@ type openBatch struct {
 	// verdictWait is the time for which the execution has waited for verdict.
 	verdictWait time.Duration
 	// isTentative says that the execution began before the verdict.
-	hasBegunPreparing, wasEarly, isTentative, isDiscarded bool
+	hasBegunPreparing, isHashing, wasEarly, isTentative, isDiscarded bool
 }
 
 func (batch *openBatch) countBytes() int { return len(batch.batch.Encoded) }
@@ -191,7 +191,7 @@ func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
 func (batch *openBatch) commit() (err error) {
 	startTime := time.Now()
 	batch.result.Result, err = batch.writer.Commit(batch.result.Outcomes)
-	batch.result.Durations.Commit = time.Since(startTime)
+	batch.result.Durations.Commit += time.Since(startTime)
 	if err != nil {
 		return wrapBatchError(batch.prepared, err)
 	}

@@ -89,13 +89,20 @@ func HashChildren(left, right Hash) Hash {
 	return sha256.Sum256(input[:])
 }
 
-// ComputeRoot returns the root over leafHashes. It neither allocates nor modifies its input.
+// ComputeRoot returns the root over leafHashes. It does not modify its input.
 func ComputeRoot(leafHashes []Hash) Hash {
-	switch len(leafHashes) {
-	case 0:
+	const minQueuedCount, maxQueuedCount = 16, 4096
+	switch count := len(leafHashes); {
+	case count == 0:
 		return EmptyRoot()
-	case 1:
+	case count == 1:
 		return leafHashes[0]
+	case hasLanes && count >= minQueuedCount && count <= maxQueuedCount:
+		queue := AcquireQueue()
+		defer queue.Release()
+		queue.AddTree(&queue.root, leafHashes)
+		queue.Flush()
+		return queue.root
 	}
 	split := computeSplit(uint64(len(leafHashes)))
 	return HashChildren(ComputeRoot(leafHashes[:split]), ComputeRoot(leafHashes[split:]))

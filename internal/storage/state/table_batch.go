@@ -12,6 +12,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/storage/state/bitmap"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -27,6 +28,7 @@ type batchBuffers struct {
 	usedTables []*tableBatch
 	record     resultRecord
 	payload    []byte
+	bitmaps    []*bitmap.Tree
 	// oversizedCount is the number of consecutive batches that needed far smaller buffers.
 	oversizedCount int
 }
@@ -112,6 +114,7 @@ type tableBatch struct {
 	uniqueKeys     pendingKeys
 	pendingEntries pendingEntries
 
+	hashes             versionHashes
 	payload            []byte
 	primary, secondary entryWriter
 }
@@ -135,6 +138,10 @@ func (batch *tableBatch) applyWrites() error {
 	if err == nil {
 		err = batch.applySegments()
 	}
+	if err == nil {
+		err = batch.table.log.AppendSubtrees(batch.hashes.subtreeRoots)
+	}
+	batch.hashes.isComputed = false
 	batch.addedBytes += batch.primary.finishEntries() + batch.secondary.finishEntries()
 	if err != nil {
 		return fmt.Errorf("write table=%d: %w", batch.table.id, err)
@@ -149,6 +156,7 @@ func (batch *tableBatch) applyWrites() error {
 func (batch *tableBatch) applySegments() (err error) {
 	const segmentLength, minSegmentCount = 256, 8
 	if len(batch.writes) < segmentLength*minSegmentCount {
+		batch.finishHashing()
 		if err := batch.appendVersions(batch.writes); err != nil {
 			return err
 		}
@@ -162,6 +170,10 @@ func (batch *tableBatch) applySegments() (err error) {
 	queues := make([]chan []queuedWrite, shardCount+1) // The last one is for the primary index.
 	var indexing errgroup.Group
 	var addedBytes atomic.Int64
+	indexing.Go(func() error {
+		batch.finishHashing()
+		return nil
+	})
 	for shard := range queues {
 		queues[shard] = make(chan []queuedWrite, 1+len(batch.writes)/segmentLength)
 		indexing.Go(func() error {
@@ -193,6 +205,12 @@ func (batch *tableBatch) applySegments() (err error) {
 	return cmp.Or(err, indexingErr)
 }
 
+func (batch *tableBatch) finishHashing() {
+	if !batch.hashes.isComputed {
+		hashWrites(batch)
+	}
+}
+
 func (batch *tableBatch) updateLargestKey() error {
 	target := batch.table
 	if target.largestKey == "" && target.log.RecordCount() > 0 {
@@ -216,9 +234,9 @@ func (batch *tableBatch) updateLargestKey() error {
 	return nil
 }
 
-// appendVersions updates the log and the bitmap.
+// appendVersions updates the log's records and the bitmap.
 func (batch *tableBatch) appendVersions(writes []queuedWrite) error {
-	target := batch.table
+	target, appendedCount := batch.table, uint64(0)
 	for index := range writes {
 		const prefetchDistance, maxPrefetchedRowBytes = 2, 256
 		ahead := &writes[min(index+prefetchDistance, len(writes)-1)].version
@@ -230,18 +248,13 @@ func (batch *tableBatch) appendVersions(writes []queuedWrite) error {
 		}
 		batch.payload = write.version.appendPayload(batch.payload[:0])
 		record, _ := target.store.buildRecord(batch.payload, &write.version.Version, write.oldRow)
-		if write.version.ValueHashes != nil {
-			record.LeafHash = new(proof.HashWithoutLargeValues(batch.payload[1:], len(write.version.Row)))
-		}
 		storedBytes := record.CountUnsharedBytes()
 		batch.addedBytes += storedBytes
 		target.unflushedBytes += storedBytes
-		if err := target.log.AppendRecord(record); err != nil {
+		if err := target.log.AppendUnhashed(record); err != nil {
 			return err
 		}
-		if err := markNewest(target.bitmap, &write.version); err != nil {
-			return err
-		}
+		appendedCount++
 		if write.oldRow != nil {
 			target.rowCount--
 		}
@@ -249,7 +262,13 @@ func (batch *tableBatch) appendVersions(writes []queuedWrite) error {
 			target.rowCount++
 		}
 	}
-	return nil
+	err := target.bitmap.AppendSetBits(appendedCount)
+	for index := 0; index < len(writes) && err == nil; index++ {
+		if version := &writes[index].version; version.HasPrevious {
+			err = target.bitmap.SetBit(uint64(version.Previous), false)
+		}
+	}
+	return err
 }
 
 // getCounts returns the table's size with the applied writes.

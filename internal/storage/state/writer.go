@@ -8,12 +8,13 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/storage/state/bitmap"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const (
-	// minParallelCount is the number of lookups or writes from which they always run in parallel.
+	// minParallelCount is the number of lookups from which they always run in parallel.
 	minParallelCount = 512
 	// logFlushBytes is the size of the steps in which a version log is written out. No commit waits for a
 	// joining node, so it takes larger ones.
@@ -47,7 +48,7 @@ type Writer struct {
 	idleIterator   *Iterator    // May be nil.
 	waitForVerdict func() error // Set for a tentative batch.
 
-	hasWritten, holdsWriteMutex, isSealed bool
+	hasWritten, holdsWriteMutex, isSealed, hasHashedResults bool
 }
 
 // Begin starts the next batch, once the previous one is sealed or has ended.
@@ -219,6 +220,9 @@ func (writer *Writer) Commit(outcomes []proof.Outcome) (Result, error) {
 func (writer *Writer) commitBatch(outcomes []proof.Outcome, expectedLeaf *proof.ResultLeaf) (Result, error) {
 	store := writer.store
 	writer.Seal()
+	if !writer.hasHashedResults {
+		writer.HashResults(outcomes)
+	}
 	snapshot, err := writer.buildSnapshot()
 	if err == nil {
 		err = writer.appendResult(snapshot, outcomes)
@@ -244,22 +248,20 @@ func (writer *Writer) buildSnapshot() (*Snapshot, error) {
 	if err := writer.WaitForPrevious(); err != nil {
 		return nil, err
 	}
-	writeCount := 0
-	for _, batch := range used {
-		writeCount += len(batch.writes)
-	}
 	slices.SortFunc(used, func(left, right *tableBatch) int { return cmp.Compare(left.table.id, right.table.id) })
-	err := runTasks(len(used), min(runtime.GOMAXPROCS(0), 1+writeCount/minParallelCount), writeCount >= minParallelCount, func(index int) error {
-		target := used[index].table
-		err := used[index].applyWrites()
-		if err == nil && target.log.RecordCount() != target.summary.VersionCount {
-			target.updateSummary()
-		}
-		return err
+	writeCount := writer.buffers.countWrites()
+	err := runTasks(len(used), min(runtime.GOMAXPROCS(0), 1+2*writeCount/maxJointWriteCount), writeCount > maxJointWriteCount, func(index int) error {
+		return used[index].applyWrites()
 	})
 	if err := cmp.Or(store.Err(), err); err != nil {
 		return nil, err
 	}
+	bitmaps := writer.buffers.bitmaps[:0]
+	for _, batch := range used {
+		bitmaps = append(bitmaps, batch.table.bitmap)
+	}
+	bitmap.RehashTrees(bitmaps...)
+	writer.buffers.bitmaps = bitmaps
 
 	snapshot := &Snapshot{height: writer.height, catalog: writer.catalog, tables: slices.Clone(store.Snapshot().tables), superseded: make(chan struct{})}
 	writer.buffers.record.tables = writer.buffers.record.tables[:0]
@@ -270,6 +272,7 @@ func (writer *Writer) buildSnapshot() (*Snapshot, error) {
 			snapshot.tables = slices.Insert(snapshot.tables, index, tableCounts{})
 		}
 		if counts := target.getCounts(); counts.versionCount != snapshot.tables[index].versionCount {
+			target.updateSummary()
 			snapshot.tables[index], target.isUnsynced = counts, true
 			writer.buffers.record.tables = target.appendResult(writer.buffers.record.tables)
 			store.digestTree.setTable(&target.summary)
@@ -286,7 +289,7 @@ func (target *tableStore) appendResult(buffer []byte) []byte {
 
 func (writer *Writer) appendResult(snapshot *Snapshot, outcomes []proof.Outcome) error {
 	store, record := writer.store, &writer.buffers.record
-	record.leaf = proof.ResultLeaf{Height: writer.height, OutcomesRoot: proof.ComputeOutcomesRoot(outcomes), StateDigest: store.digestTree.computeDigest()}
+	record.leaf = proof.ResultLeaf{Height: writer.height, OutcomesRoot: record.leaf.OutcomesRoot, StateDigest: store.digestTree.computeDigest()}
 	record.outcomes = appendOutcomes(record.outcomes[:0], outcomes)
 	record.isComplete = needsCompleteRecord(writer.height, len(snapshot.tables))
 	if record.isComplete {

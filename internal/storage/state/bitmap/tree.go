@@ -55,22 +55,6 @@ type tile struct {
 	isEvicted         bool   // Guarded by Pool.mutex.
 }
 
-// rehashAncestors recomputes the nodes above the given slots.
-func (current *tile) rehashAncestors(slots uint16) {
-	changed := uint32(slots) << slotCount
-	for node := slotCount - 1; node >= 1; node-- {
-		if changed>>(2*node)&3 == 0 {
-			continue
-		}
-		changed |= 1 << node
-		if right := &current.nodes[2*node+1]; right.IsZero() {
-			current.nodes[node] = current.nodes[2*node]
-		} else {
-			current.nodes[node] = merkle.HashChildren(current.nodes[2*node], *right)
-		}
-	}
-}
-
 func (current *tile) copyLeaf(slot int) (leaf proof.BitmapLeaf) {
 	for word := range wordsPerLeaf {
 		binary.LittleEndian.PutUint64(leaf[8*word:], current.words[slot*wordsPerLeaf+word].Load())
@@ -157,7 +141,11 @@ func (tree *Tree) readTile(tier int, tileIndex uint64, expected merkle.Hash) (*t
 	if err := tree.source(encodeSlotKey(tier, tileIndex*slotCount), encodeSlotKey(tier, (tileIndex+1)*slotCount), loaded.decodeSlot); err != nil {
 		return nil, err
 	}
-	loaded.rehashAncestors(1<<slotCount - 1)
+	queue := merkle.AcquireQueue()
+	loaded.staleSlots = 1<<slotCount - 1
+	rehashAncestors(queue, loaded)
+	loaded.staleSlots = 0
+	queue.Release()
 	if actual := loaded.nodes[1]; actual != expected {
 		return nil, fmt.Errorf("%w: bitmap tile tier=%d index=%d: expected root %s, actual %s", appendfile.ErrCorrupt, tier, tileIndex, expected, actual)
 	}
@@ -263,7 +251,18 @@ func (tree *Tree) IsSet(index uint64) (_ bool, err error) {
 }
 
 // SetBit changes the bit at index. If index equals Size, it appends the bit.
-func (tree *Tree) SetBit(index uint64, value bool) (err error) {
+func (tree *Tree) SetBit(index uint64, value bool) error { return tree.setBits(index, 1, value) }
+
+// AppendSetBits appends count bits that are set.
+func (tree *Tree) AppendSetBits(count uint64) (err error) {
+	for end := tree.size + count; tree.size < end && err == nil; {
+		err = tree.setBits(tree.size, min(end-tree.size, 64-tree.size%64), true)
+	}
+	return err
+}
+
+// setBits changes count bits of one word.
+func (tree *Tree) setBits(index, count uint64, value bool) (err error) {
 	leafIndex := index / proof.BitmapLeafBits
 	last := &tree.cleared
 	if value {
@@ -283,12 +282,12 @@ func (tree *Tree) SetBit(index uint64, value bool) (err error) {
 	}
 	bottom := last.bottom
 	bottom.staleSlots |= 1 << (leafIndex % slotCount)
-	if word := &bottom.words[index/64%uint64(len(bottom.words))]; value {
-		word.Or(1 << (index % 64))
+	if word, mask := &bottom.words[index/64%uint64(len(bottom.words))], (uint64(1)<<count-1)<<(index%64); value {
+		word.Or(mask)
 	} else {
-		word.And(^(uint64(1) << (index % 64)))
+		word.And(^mask)
 	}
-	tree.size = max(tree.size, index+1)
+	tree.size = max(tree.size, index+count)
 	return nil
 }
 
@@ -301,33 +300,13 @@ func (tree *Tree) RemoveLastBit() error {
 
 // ComputeRoot rehashes the paths of the changed bits and returns the root.
 func (tree *Tree) ComputeRoot() merkle.Hash {
-	tree.rehashTile(&tree.top, 0)
-	tree.cleared, tree.set = staleTile{}, staleTile{}
+	if tree.top.staleSlots != 0 {
+		RehashTrees(tree)
+	}
 	if tree.size == 0 {
 		return merkle.EmptyRoot()
 	}
 	return tree.top.nodes[slotCount]
-}
-
-func (tree *Tree) rehashTile(current *tile, tileIndex uint64) {
-	for remaining := current.staleSlots; remaining != 0; remaining &= remaining - 1 {
-		slot := bits.TrailingZeros16(remaining)
-		index, hash := tileIndex*slotCount+uint64(slot), &current.nodes[slotCount+slot]
-		switch {
-		case current.words == nil:
-			child := current.children[slot].Load()
-			tree.rehashTile(child, index)
-			*hash = child.nodes[1]
-		case index < proof.CountBitmapLeaves(tree.size):
-			leaf := current.copyLeaf(slot)
-			*hash = leaf.Hash()
-		default:
-			*hash = merkle.Hash{}
-		}
-	}
-	current.rehashAncestors(current.staleSlots)
-	current.unsavedSlots |= current.staleSlots
-	current.staleSlots = 0
 }
 
 // CollectChanges returns the entries that changed since the last call, in ascending order of key.

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"iter"
 	"math/bits"
 	"sync/atomic"
 
@@ -97,6 +98,8 @@ func appendRecord(buffer []byte, index uint64, stored storedRecord) []byte {
 type encoder struct {
 	extent                 Extent
 	records, offsets, tree []byte
+	// unhashedCount is the number of records after those of extent.Frontier.
+	unhashedCount uint64
 }
 
 func (encoder *encoder) clearBuffers() {
@@ -104,13 +107,23 @@ func (encoder *encoder) clearBuffers() {
 }
 
 func (encoder *encoder) addRecord(stored storedRecord, leafHash merkle.Hash) {
-	index, start := encoder.extent.RecordCount(), len(encoder.records)
+	encoder.addUnhashedRecord(stored)
+	encoder.addSubtree(1, leafHash)
+}
+
+func (encoder *encoder) addUnhashedRecord(stored storedRecord) {
+	index, start := encoder.extent.RecordCount()+encoder.unhashedCount, len(encoder.records)
+	encoder.unhashedCount++
 	if index%recordsPerOffset == 0 {
 		encoder.offsets = canon.AppendUint64(encoder.offsets, encoder.extent.RecordBytes)
 	}
 	encoder.records = appendRecord(encoder.records, index, stored)
 	encoder.extent.RecordBytes += uint64(len(encoder.records) - start)
-	encoder.extent.Frontier.AppendSubtree(0, leafHash, func(level uint8, _ uint64, hash merkle.Hash) {
+}
+
+func (encoder *encoder) addSubtree(width int, root merkle.Hash) {
+	encoder.unhashedCount -= uint64(width)
+	encoder.extent.Frontier.AppendSubtree(uint8(bits.TrailingZeros(uint(width))), root, func(level uint8, _ uint64, hash merkle.Hash) {
 		if level >= lowestStoredLevel {
 			encoder.tree = append(encoder.tree, hash[:]...)
 		}
@@ -174,12 +187,42 @@ func (log *Log) Append(payload []byte) error { return log.AppendRecord(Record{Pa
 func (log *Log) AppendRecord(record Record) error {
 	encoder := &log.encoder
 	encoder.clearBuffers()
-	leafHash := record.LeafHash
-	if leafHash == nil {
-		leafHash = new(log.hashPayload(record.Payload))
-	}
-	encoder.addRecord(log.encodeRecord(record, true), *leafHash)
+	encoder.addRecord(log.encodeRecord(record, true), log.hashPayload(record.Payload))
 	return errors.Join(log.records.Append(encoder.records), log.offsets.Append(encoder.offsets), log.tree.Append(encoder.tree))
+}
+
+// AppendUnhashed is AppendRecord without the tree. AppendSubtrees must follow before any other method of the writer.
+func (log *Log) AppendUnhashed(record Record) (err error) {
+	encoder := &log.encoder
+	encoder.clearBuffers()
+	encoder.addUnhashedRecord(log.encodeRecord(record, true))
+	if err = log.records.Append(encoder.records); err == nil && len(encoder.offsets) > 0 {
+		err = log.offsets.Append(encoder.offsets)
+	}
+	return err
+}
+
+// ListSubtrees yields the widths of the subtrees whose roots AppendSubtrees needs for count records from index first on.
+func ListSubtrees(first uint64, count int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for next, end := first, first+uint64(count); next < end; {
+			width := 1 << min(bits.TrailingZeros64(next), bits.Len64(end-next)-1, lowestStoredLevel)
+			if next += uint64(width); !yield(width) {
+				return
+			}
+		}
+	}
+}
+
+// AppendSubtrees adds the records of AppendUnhashed to the tree.
+func (log *Log) AppendSubtrees(roots []merkle.Hash) error {
+	encoder := &log.encoder
+	encoder.clearBuffers()
+	for width := range ListSubtrees(encoder.extent.RecordCount(), int(encoder.unhashedCount)) {
+		encoder.addSubtree(width, roots[0])
+		roots = roots[1:]
+	}
+	return log.tree.Append(encoder.tree)
 }
 
 // RecordCount returns the number of appended records.

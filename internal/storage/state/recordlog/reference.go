@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
-	"github.com/vinterhall/vinterdb/proof/merkle"
 )
 
 // A record of NAME.records can omit spans of its payload that an earlier record has too. Its length then includes
@@ -23,8 +22,6 @@ type Record struct {
 	Payload []byte
 	// SharedSpans are at most 255, in ascending order and without overlaps.
 	SharedSpans []SharedSpan
-	// LeafHash, unless nil, saves AppendRecord the call of Options.HashPayload.
-	LeafHash *merkle.Hash
 }
 
 // CountUnsharedBytes returns the length of the payload without its shared spans.
