@@ -17,10 +17,13 @@ type commandRun struct {
 	changedTables []table.ID
 	proposal      proposal
 	hasStartedJob bool
+	commandCount  int
+	// ruleCount is the number of confidential rules that the commands have declared.
+	ruleCount uint32
 }
 
 func (executor *executor) stageCommands(commands []txbody.Command) (affectedRows uint64, err error) {
-	run := commandRun{executor: executor}
+	run := commandRun{executor: executor, commandCount: len(commands)}
 	for _, command := range commands {
 		if err := run.stageCommand(command); err != nil {
 			return 0, err
@@ -70,6 +73,10 @@ func (run *commandRun) stageCommand(command txbody.Command) error {
 		return run.dropView(command, impactDrop)
 	case txbody.ReserveAutoIncrement:
 		return run.reserveAutoIncrement(command)
+	case txbody.PublishReaderKey:
+		return run.publishReaderKey(command)
+	case txbody.CreateReaderSet:
+		return run.createReaderSet(command)
 	case txbody.FenceIdempotencyKey:
 		return run.fenceIdempotencyKey(command.Key)
 	}

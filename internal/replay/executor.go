@@ -68,6 +68,7 @@ type executor struct {
 	uniqueKeys                 stagedUniqueKeys
 	prefixes                   prefixCache
 	finalChecks                finalChecks
+	cells                      cellChecker
 	evaluator                  expr.Evaluator
 	current, proposed, updated []table.Value
 	keyBuffer, rowBuffer       []byte

@@ -226,10 +226,12 @@ func (executor *executor) convertRow(plan *jobPlan, key, row []byte) (targetKey,
 	for ordinal := range plan.Target.Columns {
 		column := &plan.Target.Columns[ordinal]
 		switch sourceOrdinal := plan.current.GetOrdinal(column.ID); {
+		case plan.Target.GetConfidentialRule(column.ID) != nil:
+			continue
 		case sourceOrdinal >= 0:
 			executor.meter.used += measureMemberSearch(&column.Type, values[sourceOrdinal])
 			converted[ordinal], err = catalog.ConvertValue(executor.rules, values[sourceOrdinal], &plan.current.Columns[sourceOrdinal].Type, &column.Type)
-		case column.Hidden:
+		case column.Hidden && !plan.Target.IsCellColumn(column.ID):
 			hash := sha256.Sum256(key)
 			converted[ordinal] = table.NewBytes(hash[:table.HiddenKeyLength])
 		default:

@@ -35,7 +35,8 @@ type precomputer struct {
 
 // newPrecomputer runs the first round, unless writes are too few or have no expressions.
 func (executor *executor) newPrecomputer(written *catalog.Table, writes []txbody.Write, totalWriteCount int) *precomputer {
-	if len(writes) < 2*minRowsPerWorker || executor.workerCount == 1 || !writes[0].Kind.IsDeferred() && countCheckBytes(written.Schema) == 0 {
+	if len(writes) < 2*minRowsPerWorker || executor.workerCount == 1 || written.Schema.HasConfidentialColumns() ||
+		!writes[0].Kind.IsDeferred() && countCheckBytes(written.Schema) == 0 {
 		return nil
 	}
 	allowance := executor.meter.allowance / uint64(totalWriteCount) * uint64(len(writes))

@@ -12,9 +12,10 @@ import (
 // task is one write of a transaction, or one row of a job step.
 type task struct {
 	party *proof.Party
-	// access and snapshotHeight are set for a write.
+	// access, snapshotHeight and transaction are set for a write.
 	access         *txbody.TableAccess
 	snapshotHeight proof.Height
+	transaction    *proof.Transaction
 	// index is that of the write or the row.
 	index int
 	// allowance is the work that the task may use at no cost to its party's budget.
@@ -53,7 +54,9 @@ func listWriteTasks(prepared *Prepared) *taskList {
 			allowance := computeAllowance(len(submission.Transactions[j].Body)) / uint64(max(1, writeCount))
 			for k := range body.Tables {
 				for index := range body.Tables[k].Writes {
-					list.tasks = append(list.tasks, task{party: &submission.party, access: &body.Tables[k], snapshotHeight: body.SnapshotHeight, index: index, allowance: allowance})
+					list.tasks = append(list.tasks, task{
+						party: &submission.party, access: &body.Tables[k], snapshotHeight: body.SnapshotHeight, transaction: &submission.Transactions[j], index: index, allowance: allowance,
+					})
 				}
 			}
 		}
@@ -120,6 +123,7 @@ func (executor *executor) runTask(store *state.Store, list *taskList, claimed *t
 		}
 	} else if access := claimed.access; !hasSchemaChanged(executor.catalog.GetTable(access.ID), access, claimed.snapshotHeight) {
 		accesses := [...]txbody.TableAccess{{ID: access.ID, SchemaVersion: access.SchemaVersion, Writes: access.Writes[claimed.index:][:1]}}
+		executor.cells.beginTransaction(claimed.transaction)
 		_, _ = executor.stageWrites(&txbody.Body{SnapshotHeight: claimed.snapshotHeight, Tables: accesses[:]}, nil)
 	}
 	executor.discardChanges()

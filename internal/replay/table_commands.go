@@ -38,6 +38,9 @@ func (executor *executor) installSchema(schema *table.Schema, predecessor table.
 	for _, id := range schema.PrimaryKey {
 		schema.GetColumn(id).Fill = table.Value{}
 	}
+	if err := executor.recordConfidentialNames(schema, predecessor); err != nil {
+		return err
+	}
 	schema.Version++
 	installed := catalog.Table{Schema: schema, SchemaHeight: executor.header.Height, Predecessor: predecessor}
 	return executor.stageSystemRow(installed.EncodeRow())
@@ -78,7 +81,7 @@ func (run *commandRun) validateDefinition(current, target *table.Schema) error {
 			return newAbort(proof.OutcomePermissionDenied, "references").withTable(parent.ID)
 		}
 	}
-	return nil
+	return run.validateConfidentialRules(current, target)
 }
 
 func (run *commandRun) createTable(schema *table.Schema, nextAutoIncrement uint64) (err error) {

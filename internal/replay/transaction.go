@@ -47,6 +47,7 @@ func (executor *executor) stageTransaction(transaction *proof.Transaction, body 
 	if err := executor.startMeter(len(transaction.Body)); err != nil {
 		return 0, err
 	}
+	executor.cells.beginTransaction(transaction)
 	for i := range body.Tables {
 		if err := executor.checkReads(&body.Tables[i], body.SnapshotHeight); err != nil {
 			return 0, err

@@ -22,6 +22,9 @@ func (run *commandRun) putView(command txbody.PutView) error {
 	if err != nil {
 		return err
 	}
+	if err := run.checkViewName(database, command.Name); err != nil {
+		return err
+	}
 	if err := run.checkObjectQuota(); err != nil {
 		return err
 	}

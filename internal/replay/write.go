@@ -142,7 +142,12 @@ func (executor *executor) computeChange(
 		return effect, nil
 	}
 
-	if err := executor.checkPolicy(change); err != nil {
+	if schema.HasConfidentialColumns() {
+		err = executor.checkConfidentialChange(change)
+	} else {
+		err = executor.checkPolicy(change)
+	}
+	if err != nil {
 		return 0, err
 	}
 	return effect, executor.checkRow(change)

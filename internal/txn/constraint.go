@@ -14,8 +14,8 @@ import (
 // of the commit. Replay checks again at the ledger position, so a check that passes records no read.
 func (transaction *Transaction) checkConstraints(write *bufferedWrite, values []table.Value, assigned table.ColumnSet) error {
 	schema := write.table.schema
-	if limit := transaction.options.Limits.MaxRowBytes; len(write.data) > limit {
-		return fmt.Errorf("%w: %d bytes in table %s exceed the limit of %d", ErrRowTooLarge, len(write.data), schema.QualifiedName(), limit)
+	if limit := transaction.options.Limits.MaxRowBytes; transaction.measureStoredRow(write) > limit {
+		return fmt.Errorf("%w: %d bytes in table %s exceed the limit of %d", ErrRowTooLarge, transaction.measureStoredRow(write), schema.QualifiedName(), limit)
 	}
 	if len(schema.Checks) == 0 && !isIndexed(schema, assigned) {
 		return nil

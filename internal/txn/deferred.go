@@ -68,6 +68,9 @@ func (transaction *Transaction) DeferInsert(schema *table.Schema, values []table
 }
 
 func (transaction *Transaction) deferRow(kind txbody.WriteKind, schema *table.Schema, values []table.Value, operation *Operation, parameters []table.Value) (txbody.Effect, error) {
+	if schema.HasConfidentialColumns() {
+		return 0, ErrNotDeferrable
+	}
 	write, err := transaction.startRowWrite(kind, schema, values)
 	if err != nil {
 		return 0, err
@@ -78,6 +81,8 @@ func (transaction *Transaction) deferRow(kind txbody.WriteKind, schema *table.Sc
 func (transaction *Transaction) deferAtKey(kind txbody.WriteKind, schema *table.Schema, key []byte, operation *Operation, parameters []table.Value) (txbody.Effect, error) {
 	if len(key) > table.MaxKeyLength {
 		return txbody.EffectNotMatched, nil
+	} else if !canDeferConfidential(schema, operation) {
+		return 0, ErrNotDeferrable
 	}
 	write, err := transaction.startWrite(kind, schema, key)
 	if err != nil {

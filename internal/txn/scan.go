@@ -76,7 +76,9 @@ func (transaction *Transaction) DelegateScan(schema *table.Schema, bounds state.
 	if err := transaction.RecordRange(schema, bounds, columns); err != nil {
 		return nil, err
 	}
-	return BeginReadOnly(transaction.snapshot), nil
+	delegate := BeginReadOnly(transaction.snapshot)
+	delegate.keyring = transaction.keyring
+	return delegate, nil
 }
 
 // RecordRange records a read of which committed rows are in bounds, and of their columns, without visiting them.

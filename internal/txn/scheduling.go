@@ -167,7 +167,7 @@ func (transaction *Transaction) RestartStatement(ctx context.Context) error {
 // NewCommitRequest encodes the transaction. All iterators must be closed.
 func (transaction *Transaction) NewCommitRequest() (CommitRequest, error) {
 	body, err := transaction.EncodeBody()
-	request := CommitRequest{Body: body, RowBytes: transaction.countRowBytes(), Ticket: transaction.ticket}
+	request := CommitRequest{Body: body, Attachments: transaction.ListAttachments(), RowBytes: transaction.countRowBytes(), Ticket: transaction.ticket}
 	if err != nil || len(transaction.writes) > maxScheduledWrites {
 		return request, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/txn/keyring"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -72,6 +73,9 @@ type Transaction struct {
 	// hasFailedRefresh stops further attempts before the commit.
 	hasFailedRefresh  bool
 	openIteratorCount int
+
+	keyring  *keyring.Keyring
+	payloads []ownPayload
 
 	// workspace is nil for a read-only transaction, and after ReleaseMemory.
 	*workspace
@@ -202,7 +206,7 @@ func (transaction *Transaction) EncodeBody() ([]byte, error) {
 	if err := transaction.refreshOldSnapshot(); err != nil {
 		return nil, err
 	}
-	limit := transaction.options.Limits.MaxTransactionBytes
+	limit := transaction.options.Limits.MaxTransactionBytes - transaction.countAttachmentBytes()
 	body := transaction.buildBody()
 	if err := transaction.Rules().RequireVersion(body.GetFormatVersion(), "the transaction"); err != nil {
 		return nil, err

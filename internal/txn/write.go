@@ -27,6 +27,8 @@ type bufferedWrite struct {
 	inputColumns table.ColumnSet
 	// uniqueChecks are the unique keys that the write found free.
 	uniqueChecks []*rangeRead
+	// payloadBytes is what the attachments of the write count toward the size of the transaction.
+	payloadBytes int
 }
 
 // dependencies describes how a written row derives from the committed row.
@@ -131,6 +133,11 @@ func (transaction *Transaction) Update(schema *table.Schema, key []byte, values 
 			}
 		}
 	}
+	if schema.HasConfidentialColumns() {
+		if values, columns, err = transaction.sealUpdate(write, values, columns); err != nil {
+			return err
+		}
+	}
 	write.Row = transaction.cloneScratch(schema.AppendDelta(transaction.scratchBytes[:0], values, columns))
 	if len(write.Row) == 0 {
 		transaction.recordRead(write.table, write.row, write.previous, 0)
@@ -232,6 +239,9 @@ func (transaction *Transaction) startRowWrite(kind txbody.WriteKind, schema *tab
 		return nil, err
 	}
 	write, err := transaction.startWrite(kind, schema, transaction.scratchBytes)
+	if err == nil && schema.HasConfidentialColumns() && write.data == nil {
+		values, err = transaction.sealInsert(write, values)
+	}
 	if err == nil {
 		write.Row = transaction.cloneScratch(schema.AppendRow(transaction.scratchBytes[:0], values))
 	}
@@ -294,7 +304,7 @@ func (transaction *Transaction) GetFreeBytes() int {
 }
 
 func (write *bufferedWrite) estimateSize() int {
-	size := operationOverhead + len(write.Row) + len(write.Condition)
+	size := operationOverhead + len(write.Row) + len(write.Condition) + write.payloadBytes
 	if write.Source != nil {
 		size += write.Source.ComputeEncodedSize()
 	}
@@ -342,6 +352,7 @@ func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
 		transaction.recordLookups(write.lookups)
 	}
 	transaction.releaseUnbufferedRows()
+	transaction.dropUnbufferedPayloads()
 	if undoneBaseBytes > memorybudget.UncountedBytes {
 		transaction.releaseBaseRows()
 	}

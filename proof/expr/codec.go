@@ -108,8 +108,8 @@ func (decoder *Decoder) readNode(reader *canon.Reader, schema *table.Schema, nod
 	case node.Operator == OpColumn || node.Operator == OpProposed:
 		id := table.ReadColumnID(reader)
 		node.Slot, node.Column = schema.GetOrdinal(id), schema.GetColumn(id)
-		if node.Column == nil {
-			reader.Failf("table %s has no column with ID %d", schema.QualifiedName(), id)
+		if node.Column == nil || !schema.IsPublicColumn(id) {
+			reader.Failf("table %s has no public column with ID %d", schema.QualifiedName(), id)
 		}
 	case node.Operator.hasSlotByte():
 		node.Slot = int(reader.ReadUint8())

@@ -42,6 +42,11 @@ func (scope conditionScope) findProblem(node *Node) string {
 		return "a policy has no VALUES()"
 	case node.Operator == OpConstant && !hasLiteral(node.Value):
 		return "a constant has no literal"
+	case node.Operator == OpNullSafeEqual && !scope.isOverGroup && scope.isConfidential(&node.Operands[0]) && scope.isConfidential(&node.Operands[1]) &&
+		node.Operands[0].Column.ID^node.Operands[1].Column.ID == 1:
+		return ""
+	case scope.isConfidential(node):
+		return "a check can use confidential column " + node.Column.Name + " only to compare its old and new value with <=>"
 	case node.Operator == OpColumn && node.Column.Hidden:
 		return "a hidden column has no name"
 	case node.Operator == OpColumn && scope.isOverGroup && node.Column.ID > 1:
@@ -69,6 +74,10 @@ func (scope conditionScope) findProblem(node *Node) string {
 		}
 	}
 	return ""
+}
+
+func (scope conditionScope) isConfidential(node *Node) bool {
+	return node.Operator == OpColumn && scope.schema.GetConfidentialRule(node.Column.ID/2) != nil
 }
 
 // FindReadRows reports which rows of table.Schema.GetPolicyInputs a part of a policy's condition reads.

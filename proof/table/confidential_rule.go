@@ -141,18 +141,10 @@ var confidentialRulesSection = policySection{
 	},
 }
 
-var confidentialHistorySection = policySection{
-	func(policy *Policy) bool {
-		return len(policy.DroppedConfidentialNames) > 0 || policy.NeedsColumnList || policy.HadOtherWriters
-	},
-	func(buffer []byte, policy *Policy) []byte {
-		buffer = appendList(buffer, policy.DroppedConfidentialNames, canon.AppendString)
-		return canon.AppendBool(canon.AppendBool(buffer, policy.NeedsColumnList), policy.HadOtherWriters)
-	},
-	func(reader *canon.Reader, policy *Policy) {
-		policy.DroppedConfidentialNames = readList(reader, MaxColumnID, (*canon.Reader).ReadString)
-		policy.NeedsColumnList, policy.HadOtherWriters = reader.ReadBool(), reader.ReadBool()
-	},
+var columnListSection = policySection{
+	func(policy *Policy) bool { return policy.NeedsColumnList },
+	func(buffer []byte, _ *Policy) []byte { return buffer },
+	func(_ *canon.Reader, policy *Policy) { policy.NeedsColumnList = true },
 }
 
 func appendPartyList(buffer []byte, list PartyList) []byte {

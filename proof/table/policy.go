@@ -114,16 +114,9 @@ type Policy struct {
 	ConfidentialRules []ConfidentialRule
 	// HidesUnreadableRows is HIDE UNREADABLE ROWS. Replay ignores it.
 	HidesUnreadableRows bool
-
-	// Replay maintains the remaining fields, whatever a command has in them. They keep an unchanged application from writing
-	// a confidential value to a public column.
-
-	// DroppedConfidentialNames are folded names that no column may have, in ascending order.
-	DroppedConfidentialNames []string
-	// NeedsColumnList says that columns may have moved, so an origin refuses an INSERT without a column list.
+	// NeedsColumnList says that a confidential or reader column has moved or is gone, so an origin refuses an INSERT without
+	// a column list. Replay sets it, whatever a command has.
 	NeedsColumnList bool
-	// HadOtherWriters says that a party other than the owner could write confidential columns of this table, or of an earlier one with its name.
-	HadOtherWriters bool
 }
 
 // GetPermission returns the field for one kind of write.
@@ -182,7 +175,7 @@ func (policy Policy) clone() Policy {
 	for position := range policy.Sources {
 		policy.Sources[position].Columns = slices.Clone(policy.Sources[position].Columns)
 	}
-	policy.ConfidentialRules, policy.DroppedConfidentialNames = slices.Clone(policy.ConfidentialRules), slices.Clone(policy.DroppedConfidentialNames)
+	policy.ConfidentialRules = slices.Clone(policy.ConfidentialRules)
 	for index, rule := range policy.ConfidentialRules {
 		policy.ConfidentialRules[index] = rule.clone()
 	}

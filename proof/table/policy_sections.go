@@ -113,7 +113,7 @@ var policySections = [...]policySection{
 			policy.Import = ImportGrant{readPartyID(reader), reader.ReadVarint(), reader.ReadString()}
 		},
 	},
-	confidentialRulesSection, confidentialHistorySection,
+	confidentialRulesSection, columnListSection,
 }
 
 func newCheckSection(kind WriteKind) policySection {

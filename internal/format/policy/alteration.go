@@ -13,7 +13,7 @@ import (
 // current. An owner whom the policy binds may make only such changes.
 func KeepsProtection(rules format.Rules, current, target *table.Schema) bool {
 	return current.Database == target.Database && current.Name == target.Name && slices.Equal(current.PrimaryKey, target.PrimaryKey) &&
-		keepsColumns(current, target) && keepsConstraints(current, target) && keepsRules(current, target) &&
+		keepsColumns(current, target) && keepsConstraints(current, target) && keepsRules(current, target) && keepsConfidentialRules(current, target) &&
 		(!rules.ProtectsReferentialActions() || keepsReferentialActions(current, target)) &&
 		(!rules.ForbidsLoneTightening() || keepsValidWrites(current, target) && freezesAddedColumns(current, target))
 }

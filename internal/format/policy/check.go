@@ -171,6 +171,10 @@ func (inputs Inputs) DecodeRows(schema *table.Schema, oldRow, newRow []byte, col
 	if err == nil && newRow != nil {
 		err = schema.DecodeColumns(inputs.GetNewRow(), newRow, columns)
 	}
+	if columns.Intersects(schema.GetConfidentialColumns()) {
+		replaceSealedValues(schema, inputs.GetOldRow())
+		replaceSealedValues(schema, inputs.GetNewRow())
+	}
 	return err
 }
 
@@ -234,7 +238,8 @@ func isViolation(err error) bool {
 func FindFrozenColumn(schema *table.Schema, oldRow, newRow []table.Value, assigned table.ColumnSet) *table.Column {
 	for ordinal := range schema.Columns {
 		column := &schema.Columns[ordinal]
-		if assigned.MayContain(column.ID) && oldRow[ordinal] != newRow[ordinal] && !schema.Policy.UpdateColumns.Allows(column.ID) {
+		if assigned.MayContain(column.ID) && oldRow[ordinal].GetComparable() != newRow[ordinal].GetComparable() &&
+			!schema.Policy.UpdateColumns.Allows(column.ID) && !schema.IsCellColumn(column.ID) {
 			return column
 		}
 	}

@@ -106,7 +106,7 @@ func (check *Check) BuildPlan(schema *table.Schema, findSource SourceFinder) (*P
 	return plan, nil
 }
 
-// resolveColumns returns the ordinal in schema of the visible column with exactly each name of source, or -1.
+// resolveColumns returns the ordinal in schema of the visible, public column with exactly each name of source, or -1.
 func resolveColumns(source *table.PolicySource, schema *table.Schema) []int {
 	positions := make(map[string]int, len(source.Columns))
 	for position, name := range source.Columns {
@@ -114,7 +114,7 @@ func resolveColumns(source *table.PolicySource, schema *table.Schema) []int {
 	}
 	ordinals := slices.Repeat([]int{-1}, len(source.Columns))
 	for ordinal := range schema.Columns {
-		if position, isRead := positions[schema.Columns[ordinal].Name]; isRead && !schema.Columns[ordinal].Hidden {
+		if position, isRead := positions[schema.Columns[ordinal].Name]; isRead && !schema.Columns[ordinal].Hidden && schema.IsPublicColumn(schema.Columns[ordinal].ID) {
 			ordinals[position] = ordinal
 		}
 	}

@@ -163,6 +163,10 @@ func readCommand(reader *canon.Reader, remainingColumnIDs *int) Command {
 		return ReportRun{keyrun.ReadBaseRun(reader)}
 	case tagSetDatabasePolicy:
 		return readSetDatabasePolicy(reader)
+	case tagPublishReaderKey:
+		return readPublishReaderKey(reader)
+	case tagCreateReaderSet:
+		return readCreateReaderSet(reader)
 	case tagFenceIdempotencyKey:
 		return FenceIdempotencyKey{Key: reader.ReadBytes()}
 	}

@@ -58,8 +58,8 @@ func (write *Write) EvaluateDeferred(
 }
 
 func (assignment *Assignment) checkPreconditions(evaluator *expr.Evaluator, schema *table.Schema, workLimit uint64) error {
-	if schema.GetOrdinal(assignment.Column) < 0 || schema.IsPrimaryKeyColumn(assignment.Column) {
-		return fmt.Errorf("%w: assigned column ID %d is unknown or part of the primary key of %s",
+	if schema.GetOrdinal(assignment.Column) < 0 || schema.IsPrimaryKeyColumn(assignment.Column) || !schema.IsPublicColumn(assignment.Column) {
+		return fmt.Errorf("%w: assigned column ID %d is unknown, confidential or part of the primary key of %s",
 			canon.ErrMalformed, assignment.Column, schema.QualifiedName())
 	}
 	if evaluator.Work > workLimit {

@@ -97,8 +97,8 @@ func (run sourceRun) loadValues(lookup *Lookup) (isFound bool, err error) {
 	run.evaluator.Work += uint64(workPerSkippedField * len(lookup.Columns) * len(schema.Columns))
 	for _, id := range lookup.Columns {
 		ordinal := schema.GetOrdinal(id)
-		if ordinal < 0 {
-			return false, fmt.Errorf("%w: table %s has no column with ID %d", canon.ErrMalformed, schema.QualifiedName(), id)
+		if ordinal < 0 || !schema.IsPublicColumn(id) {
+			return false, fmt.Errorf("%w: table %s has no public column with ID %d", canon.ErrMalformed, schema.QualifiedName(), id)
 		}
 		var value table.Value
 		if row != nil {

@@ -3,7 +3,6 @@
 package sqltest
 
 import (
-	"bytes"
 	databasesql "database/sql"
 	"fmt"
 	"log/slog"
@@ -17,10 +16,11 @@ import (
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/sql"
-	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
+	"github.com/vinterhall/vinterdb/internal/storage/payload/payloadtest"
+	"github.com/vinterhall/vinterdb/internal/txn/keyring/keyringtest"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -34,7 +34,8 @@ const (
 
 // Network is one ledger with three parties and the database "trade".
 type Network struct {
-	Replay *replaytest.Ledger
+	Replay   *replaytest.Ledger
+	Payloads payloadtest.Memory
 
 	t      testing.TB
 	ledger *ledger.Store
@@ -56,6 +57,7 @@ func NewNetwork(t testing.TB, editLimits func(*proof.Limits)) *Network {
 func NewNetworkFromGenesis(t testing.TB, genesis *proof.Genesis) *Network {
 	network := &Network{t: t, ledger: ledgertest.OpenStore(t, genesis), nextAutoIncrement: map[table.ID]uint64{}}
 	network.Replay = replaytest.New(t, replaytest.Options{Genesis: genesis, DiscardsBatches: true, OnBatch: func(batch *proof.Batch, _ *replay.Result) {
+		network.Payloads.AddBatch(batch)
 		require.NoError(t, network.ledger.Append(batch))
 	}})
 	return network
@@ -67,12 +69,13 @@ func (network *Network) StartNode(party proof.PartyID, editConfig func(*sql.Conf
 	require.NoError(network.t, err)
 	started := &Node{Address: listener.Addr().String(), network: network, party: party}
 	config := sql.Config{Listener: listener, Engine: engine.Config{
-		Node: started, AdminUser: AdminUser, AdminPassword: AdminPassword, PartySecret: bytes.Repeat([]byte{byte(party)}, account.SecretSize),
+		Node: started, AdminUser: AdminUser, AdminPassword: AdminPassword, PartySecret: keyringtest.GetSecret(party),
 	}}
 	config.Logger = slog.New(slog.NewTextHandler(network.t.Output(), nil))
 	if editConfig != nil {
 		editConfig(&config)
 	}
+	started.keyring = keyringtest.New(network.Replay, &network.Payloads, party, config.Engine.PartySecret)
 	server, err := sql.NewServer(config)
 	require.NoError(network.t, err)
 	result := make(chan error)

@@ -18,6 +18,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/internal/txn/keyring"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -53,6 +54,7 @@ type Node struct {
 
 	network *Network
 	party   proof.PartyID
+	keyring *keyring.Keyring
 	// lockedKeys is protected by network.mutex.
 	lockedKeys [][]byte
 	// ReportsReceiptHeight adds the height to each receipt, as a real node does.
@@ -103,6 +105,7 @@ func (simulated *Node) Commit(_ context.Context, request txn.CommitRequest) (txn
 		body.RequestRecord = nil
 		request.Body = body.AppendEncoding(nil)
 	}
+	simulated.network.publishKeysBefore(request.Body)
 	ordered := simulated.network.Replay.CommitTransaction(proof.Transaction{
 		Party: simulated.party, User: request.User, IdempotencyKey: []byte(request.IdempotencyKey), Attachments: request.Attachments, Body: request.Body,
 	})

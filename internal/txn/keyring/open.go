@@ -1,0 +1,107 @@
+package keyring
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/confidential"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// Opened is a decrypted payload.
+type Opened struct {
+	Key       confidential.PayloadKey
+	Plaintext []byte
+}
+
+// IsReader reports whether the party is in the set of a stored cell. A nil keyring reads nothing.
+func (keyring *Keyring) IsReader(ctx context.Context, cell *table.Cell) (bool, error) {
+	if keyring == nil {
+		return false, nil
+	}
+	set, err := keyring.getSet(ctx, proof.Position(cell.ReaderSet))
+	return err == nil && set.isMember, err
+}
+
+var payloadBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// Open decrypts the payload of a stored cell. If the node cannot, the error is an *UnreadableError. keyring may be nil.
+func (keyring *Keyring) Open(ctx context.Context, cell *table.Cell) (opened Opened, err error) {
+	const maxPooledBytes = 64 << 10
+	if opened.Key, err = keyring.UnwrapKey(ctx, cell); err != nil {
+		return opened, err
+	}
+	buffer := payloadBufferPool.Get().(*[]byte)
+	defer payloadBufferPool.Put(buffer)
+	content, err := keyring.ReadPayload(ctx, cell, (*buffer)[:0])
+	if err != nil {
+		return opened, err
+	} else if cap(content) <= maxPooledBytes {
+		*buffer = content
+	}
+	authorship := confidential.Authorship{NetworkID: keyring.networkID, Author: cell.Author}
+	if opened.Plaintext, err = authorship.Decrypt(content, opened.Key); errors.Is(err, confidential.ErrWrongKey) {
+		return opened, keyring.newBadWrapError(ctx, cell)
+	} else if err != nil {
+		return opened, &UnreadableError{Invalid, cell.Author}
+	}
+	return opened, nil
+}
+
+// newBadWrapError blames the party that wrapped the cell's key, which is the creator of its set.
+func (keyring *Keyring) newBadWrapError(ctx context.Context, cell *table.Cell) error {
+	set, err := keyring.getSet(ctx, proof.Position(cell.ReaderSet))
+	if err != nil {
+		return err
+	} else if set == publicSet {
+		return &UnreadableError{Invalid, cell.Author}
+	}
+	return &UnreadableError{Invalid, set.Creator}
+}
+
+// UnwrapKey returns the key that a stored cell holds for this party. Only a decryption shows that it is the payload's. Errors are as for Open.
+func (keyring *Keyring) UnwrapKey(ctx context.Context, cell *table.Cell) (key confidential.PayloadKey, _ error) {
+	if keyring == nil {
+		return key, &UnreadableError{NotReader, cell.Author}
+	}
+	set, err := keyring.getSet(ctx, proof.Position(cell.ReaderSet))
+	if err != nil {
+		return key, err
+	} else if !set.isMember {
+		return key, &UnreadableError{NotReader, cell.Author}
+	}
+	setKey, err := keyring.getSetKey(ctx, set)
+	if err != nil {
+		return key, err
+	} else if setKey != nil {
+		if key, isValid := setKey.UnwrapKey(&cell.WrappedKey, &cell.Hash); isValid {
+			return key, nil
+		}
+	}
+	return key, keyring.newBadWrapError(ctx, cell)
+}
+
+// ReadPayload appends the ciphertext of a stored cell to buffer. Errors are as for Open.
+func (keyring *Keyring) ReadPayload(ctx context.Context, cell *table.Cell, buffer []byte) ([]byte, error) {
+	reference := payload.Reference{Position: proof.Position(cell.Position), Index: cell.Index, Length: cell.Length, Hash: cell.Hash}
+	switch content, err := keyring.config.Payloads.ReadPayload(ctx, reference, buffer); {
+	case err == nil:
+		return content, nil
+	case errors.Is(err, payload.ErrUnavailable):
+		return nil, &UnreadableError{NotFetched, cell.Author}
+	case errors.Is(err, payload.ErrLost):
+		return nil, &UnreadableError{Lost, cell.Author}
+	default:
+		return nil, err
+	}
+}
+
+// Encrypt returns a new payload of this party.
+func (keyring *Keyring) Encrypt(plaintext []byte) (proof.Attachment, confidential.PayloadKey) {
+	authorship := confidential.Authorship{NetworkID: keyring.networkID, Author: keyring.config.Party}
+	content, key := authorship.Encrypt(plaintext)
+	return proof.NewAttachment(proof.AttachmentPayload, content), key
+}
