@@ -22,7 +22,7 @@ const (
 // because Go polls the network only on an idle one. A turn expires by itself, so a task that blocks or never ends its
 // turn delays no other. The zero value is ready, and it is safe for concurrent use.
 type Scheduler struct {
-	// readProcessorCounts replaces the function of that name in tests.
+	// readProcessorCounts replaces ReadProcessorCounts in tests.
 	readProcessorCounts func() (totalCount, idleCount int)
 
 	longJobCount atomic.Int64
@@ -82,7 +82,7 @@ func (scheduler *Scheduler) grantTurns(now time.Time) {
 	if len(scheduler.waiting) == 0 {
 		return
 	}
-	readCounts := readProcessorCounts
+	readCounts := ReadProcessorCounts
 	if scheduler.readProcessorCounts != nil {
 		readCounts = scheduler.readProcessorCounts
 	}
@@ -110,12 +110,15 @@ func (scheduler *Scheduler) grantTurns(now time.Time) {
 	}
 }
 
-// readProcessorCounts counts a processor as idle if no goroutine but the caller uses it or waits for it.
-func readProcessorCounts() (totalCount, idleCount int) {
-	samples := []metrics.Sample{
-		{Name: "/sched/gomaxprocs:threads"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"},
-	}
-	metrics.Read(samples)
+var samplePool = sync.Pool{New: func() any {
+	return &[3]metrics.Sample{{Name: "/sched/gomaxprocs:threads"}, {Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+}}
+
+// ReadProcessorCounts counts a processor as idle if no goroutine but the caller uses it or waits for it.
+func ReadProcessorCounts() (totalCount, idleCount int) {
+	samples := samplePool.Get().(*[3]metrics.Sample)
+	defer samplePool.Put(samples)
+	metrics.Read(samples[:])
 	totalCount = int(samples[0].Value.Uint64())
 	return totalCount, totalCount - int(samples[1].Value.Uint64()) - int(samples[2].Value.Uint64()) + 1
 }

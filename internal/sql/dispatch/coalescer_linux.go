@@ -3,6 +3,7 @@ package dispatch
 import (
 	"fmt"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -47,12 +48,18 @@ func (dispatcher *Dispatcher) setPollInterval(interval time.Duration) {
 	if previous := dispatcher.pollInterval.Swap(int64(interval)); previous == int64(interval) {
 		return
 	}
-	period := unix.NsecToTimespec(int64(interval))
-	if err := unix.TimerfdSettime(dispatcher.timerDescriptor, 0, &unix.ItimerSpec{Interval: period, Value: period}, nil); err != nil {
-		panic(fmt.Errorf("set the poll timer: %w", err)) // Only an invalid argument can cause this.
-	}
+	dispatcher.setTimer(interval, interval)
 	// Sockets that are queued or have unreported events have relied on the timer.
 	if dispatcher.updateNotifications(); interval == 0 {
 		dispatcher.requestPoll()
+	}
+}
+
+// setTimer needs the mutex. A delay of 0 stops the timer.
+func (dispatcher *Dispatcher) setTimer(delay, interval time.Duration) {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay)), Interval: unix.NsecToTimespec(int64(interval))}
+	_, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(dispatcher.timerDescriptor), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
+	if errno != 0 {
+		panic(fmt.Errorf("set the poll timer: %w", errno)) // Only an invalid argument can cause this.
 	}
 }

@@ -51,8 +51,12 @@ type Dispatcher struct {
 	handlerStart    time.Time
 	isPollRequested bool
 	isClosed        bool
-	// busyPollerCount workers are in pollUntilReady.
-	busyPollerCount atomic.Int32
+	// pollTime is when events were last delivered.
+	pollTime time.Time
+	// workerEvents belongs to the one worker in pollAfterInterval.
+	workerEvents [maxEventsPerPoll]unix.EpollEvent
+	// pollerCount workers wait in pollUntilReady.
+	pollerCount     atomic.Int32
 	busyPollerLimit int
 }
 
@@ -142,8 +146,14 @@ func (dispatcher *Dispatcher) pollEvents(events []unix.EpollEvent) {
 
 // readEvents returns the number of events that it stored. It does not wait.
 func readEvents(epollDescriptor int, events []unix.EpollEvent) int {
-	for {
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epollDescriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	return waitForEvents(epollDescriptor, events, 0)
+}
+
+// waitForEvents keeps the goroutine's processor. A signal, with which the runtime preempts it, ends the wait.
+func waitForEvents(epollDescriptor int, events []unix.EpollEvent, timeout time.Duration) int {
+	for ; ; timeout = 0 {
+		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epollDescriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)),
+			uintptr(timeout.Milliseconds()), 0, 0)
 		if errno == 0 {
 			return int(count)
 		} else if errno != unix.EINTR {
@@ -160,6 +170,7 @@ func (dispatcher *Dispatcher) deliverEvents(events []unix.EpollEvent) {
 		}
 	}
 	now := time.Now()
+	dispatcher.pollTime = now
 	for _, event := range events {
 		// The event of a closed socket may reach the next one with that descriptor, which costs one read.
 		socket := dispatcher.sockets[event.Fd]
