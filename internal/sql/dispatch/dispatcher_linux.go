@@ -38,7 +38,7 @@ type Dispatcher struct {
 	// sockets is indexed by descriptor.
 	sockets []*Socket
 	// Whenever ready is not empty, a woken worker, a requested poll or the timer will visit it. So a socket
-	// waits for at most pollInterval for a handler that blocks.
+	// waits for at most three poll intervals for a handler that blocks.
 	ready readyQueue
 	// idleWorkers is a stack, so the worker with the warmest memory runs next.
 	idleWorkers []*worker
@@ -146,14 +146,8 @@ func (dispatcher *Dispatcher) pollEvents(events []unix.EpollEvent) {
 
 // readEvents returns the number of events that it stored. It does not wait.
 func readEvents(epollDescriptor int, events []unix.EpollEvent) int {
-	return waitForEvents(epollDescriptor, events, 0)
-}
-
-// waitForEvents keeps the goroutine's processor. A signal, with which the runtime preempts it, ends the wait.
-func waitForEvents(epollDescriptor int, events []unix.EpollEvent, timeout time.Duration) int {
-	for ; ; timeout = 0 {
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epollDescriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)),
-			uintptr(timeout.Milliseconds()), 0, 0)
+	for {
+		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epollDescriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
 		if errno == 0 {
 			return int(count)
 		} else if errno != unix.EINTR {

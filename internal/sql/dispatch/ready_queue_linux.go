@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/priority"
@@ -9,7 +10,7 @@ import (
 // readyQueue holds the sockets that have input. One with priority passes the others, except those that arrived over
 // priority.MaxQueueDelay before it. So each request is served or refused in bounded time.
 type readyQueue struct {
-	prioritized, ordinary []readySocket
+	prioritized, ordinary socketQueue
 	detector              priority.OverloadDetector
 }
 
@@ -18,36 +19,54 @@ type readySocket struct {
 	readyTime time.Time
 }
 
-func (queue *readyQueue) countSockets() int { return len(queue.prioritized) + len(queue.ordinary) }
+// socketQueue is a FIFO that reuses its memory.
+type socketQueue struct {
+	sockets    []readySocket
+	firstIndex int
+}
+
+func (queue *socketQueue) countSockets() int { return len(queue.sockets) - queue.firstIndex }
+
+// getFirstTime requires a socket in the queue.
+func (queue *socketQueue) getFirstTime() time.Time { return queue.sockets[queue.firstIndex].readyTime }
+
+// takeFirst requires a socket in the queue.
+func (queue *socketQueue) takeFirst() (first readySocket) {
+	first, queue.sockets[queue.firstIndex] = queue.sockets[queue.firstIndex], readySocket{}
+	if queue.firstIndex++; queue.firstIndex >= queue.countSockets() {
+		queue.sockets, queue.firstIndex = slices.Delete(queue.sockets, 0, queue.firstIndex), 0
+	}
+	return first
+}
+
+func (queue *readyQueue) countSockets() int {
+	return queue.prioritized.countSockets() + queue.ordinary.countSockets()
+}
 
 func (queue *readyQueue) addSocket(socket *Socket, now time.Time) {
+	selected := &queue.ordinary
 	if socket.hasPriority || socket.parked != nil {
-		queue.prioritized = append(queue.prioritized, readySocket{socket, now})
-	} else {
-		queue.ordinary = append(queue.ordinary, readySocket{socket, now})
+		selected = &queue.prioritized
 	}
+	selected.sockets = append(selected.sockets, readySocket{socket, now})
 }
 
 // takeSocket requires a socket in the queue.
 func (queue *readyQueue) takeSocket(now time.Time) (_ *Socket, isOverdue bool) {
-	if len(queue.ordinary) == 0 || len(queue.prioritized) > 0 && queue.prioritized[0].readyTime.Sub(queue.ordinary[0].readyTime) <= priority.MaxQueueDelay {
-		return takeFirst(&queue.prioritized).socket, false
+	prioritized, ordinary := &queue.prioritized, &queue.ordinary
+	if ordinary.countSockets() == 0 || prioritized.countSockets() > 0 && prioritized.getFirstTime().Sub(ordinary.getFirstTime()) <= priority.MaxQueueDelay {
+		return prioritized.takeFirst().socket, false
 	}
-	first := takeFirst(&queue.ordinary)
+	first := ordinary.takeFirst()
 	return first.socket, queue.detector.ShouldRefuse(now, now.Sub(first.readyTime), queue.countSockets())
-}
-
-func takeFirst(sockets *[]readySocket) (first readySocket) {
-	first, (*sockets)[0], *sockets = (*sockets)[0], readySocket{}, (*sockets)[1:]
-	return first
 }
 
 // GetQueueDelay returns how long the oldest request without priority has waited for a worker, or 0 if there is none.
 func (dispatcher *Dispatcher) GetQueueDelay() time.Duration {
 	dispatcher.mutex.Lock()
 	defer dispatcher.mutex.Unlock()
-	if len(dispatcher.ready.ordinary) == 0 {
+	if dispatcher.ready.ordinary.countSockets() == 0 {
 		return 0
 	}
-	return time.Since(dispatcher.ready.ordinary[0].readyTime)
+	return time.Since(dispatcher.ready.ordinary.getFirstTime())
 }

@@ -2,8 +2,6 @@ package dispatch
 
 import (
 	"fmt"
-	"os"
-	"strings"
 	"time"
 	"unsafe"
 
@@ -12,26 +10,17 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/priority"
 )
 
-// A wake-up through the Go runtime's poller costs three threads a context switch each. So a worker without a ready socket
-// keeps its processor for a short time, and waits for the next request itself.
+// Waking a sleeping thread takes several times as long as a point statement, above all in a virtual machine.
+// So a worker without a ready socket polls for busyPollDuration before it sleeps.
 const (
-	// workerPollTimeout bounds the time for which a waiting worker keeps other goroutines from its processor.
-	workerPollTimeout = time.Millisecond
-	// Waking a sleeping thread takes several times as long as a point statement, above all in a virtual machine.
-	// So up to maxBusyPollerCount workers spin instead, for busyPollDuration.
-	busyPollDuration   = 300 * time.Microsecond
-	maxBusyPollerCount = 2
-	// reservedThreadCount threads never spin, because replay and the messages between nodes need them.
+	busyPollDuration = 300 * time.Microsecond
+	// reservedThreadCount threads never poll, because replay and the messages between nodes need them.
 	reservedThreadCount = 4
+	maxBusyPollerCount  = 2
 )
 
-var xMode = os.Getenv("XMODE")
-
-// computeBusyPollerLimit returns how many workers may spin at once in a process with threadCount as its GOMAXPROCS.
+// computeBusyPollerLimit returns how many workers may poll at once in a process with threadCount as its GOMAXPROCS.
 func computeBusyPollerLimit(threadCount int) int {
-	if strings.Contains(xMode, "nospin") {
-		return 0
-	}
 	return min(max(threadCount-reservedThreadCount, 0)/2, maxBusyPollerCount)
 }
 
@@ -46,8 +35,7 @@ func (dispatcher *Dispatcher) pollUntilReady(current *worker) bool {
 			return true
 		}
 	}
-	spins := int(dispatcher.pollerCount.Load()) < dispatcher.busyPollerLimit
-	if dispatcher.isClosed || !spins && (strings.Contains(xMode, "noblock") || !hasSpareProcessor()) {
+	if dispatcher.isClosed || int(dispatcher.pollerCount.Load()) >= dispatcher.busyPollerLimit {
 		return false
 	}
 	dispatcher.pollerCount.Add(1)
@@ -55,13 +43,7 @@ func (dispatcher *Dispatcher) pollUntilReady(current *worker) bool {
 	dispatcher.updateNotifications()
 	// Each poller takes one event, so that concurrent requests run on different threads.
 	var events [1]unix.EpollEvent
-	var eventCount int
-	if spins {
-		eventCount = dispatcher.spinForEvents(current, events[:])
-	} else {
-		eventCount = waitForEvents(dispatcher.epollDescriptor, events[:], workerPollTimeout)
-		current.timeSliceEnd = time.Now().Add(minTimeSliceDuration)
-	}
+	eventCount := dispatcher.spinForEvents(current, events[:])
 	dispatcher.pollerCount.Add(-1)
 	hasUnreportedEvents := dispatcher.updateNotifications()
 	dispatcher.mutex.Lock()
@@ -92,7 +74,8 @@ func (dispatcher *Dispatcher) spinForEvents(current *worker, events []unix.Epoll
 	return eventCount
 }
 
-// pollAfterInterval makes the next poll in place of the timer, which expires only if this worker misses the one after it.
+// pollAfterInterval makes the next poll in place of the timer, whose wake-up costs three threads a context switch each. The worker
+// keeps its processor meanwhile, and the timer expires only if the worker then blocks or computes for two intervals.
 func (dispatcher *Dispatcher) pollAfterInterval(current *worker) {
 	interval := time.Duration(dispatcher.pollInterval.Load())
 	delay := max(interval-time.Since(dispatcher.pollTime), 0)
