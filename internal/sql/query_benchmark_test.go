@@ -57,3 +57,33 @@ func BenchmarkQueries(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkConfidentialScan sums a column of 400,000 rows, of which the party can read all or, with "few", one in twenty.
+func BenchmarkConfidentialScan(b *testing.B) {
+	const rowCount, rowsPerStatement = 400_000, 10_000
+	network := sqltest.NewNetwork(b, nil)
+	writer, reader := network.StartNode(1, nil).OpenDB(""), network.StartNode(2, nil).OpenDB("")
+	for name, policy := range map[string]string{"public": "", "confidential": "SELECT (price, note) BY (seller, buyer)"} {
+		sqltest.ExecuteAll(b, writer, "CREATE TABLE "+name+" (id BIGINT PRIMARY KEY, seller VARCHAR(64), buyer VARCHAR(64), price DECIMAL(12,2), note VARCHAR(40)) POLICY ("+policy+")")
+		for first := 0; first < rowCount; first += rowsPerStatement {
+			sqltest.ExecuteAll(b, writer, fmt.Sprintf(`INSERT INTO %s WITH RECURSIVE digits (n) AS (SELECT 0 UNION ALL SELECT n + 1 FROM digits WHERE n < 99)
+				SELECT %d + 100 * high.n + low.n, 'party1', IF(low.n < 5, 'party2', 'party3'), high.n + low.n / 100, MD5(low.n) FROM digits high, digits low`, name, first))
+		}
+	}
+	for _, scan := range []struct {
+		name, text string
+		db         *sql.DB
+	}{
+		{"public", "SELECT SUM(price) FROM public", writer},
+		{"all", "SELECT SUM(price) FROM confidential", writer},
+		{"all_two_columns", "SELECT SUM(price), MAX(note) FROM confidential", writer},
+		{"few", "SELECT SUM(price) FROM confidential WHERE IS_READABLE(price)", reader},
+	} {
+		b.Run(scan.name, func(b *testing.B) {
+			for b.Loop() {
+				sqltest.ExecuteAll(b, scan.db, scan.text)
+			}
+			b.ReportMetric(float64(rowCount*b.N)/b.Elapsed().Seconds(), "rows/s")
+		})
+	}
+}

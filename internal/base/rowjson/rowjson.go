@@ -4,7 +4,6 @@ package rowjson
 
 import (
 	"encoding/json"
-	"iter"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -12,41 +11,42 @@ import (
 
 // Formatter reuses its buffers between rows. The zero value is ready, and is not safe for concurrent use.
 type Formatter struct {
+	// OpenValue decrypts a confidential value, or returns the reason why that is impossible. If it is nil, the reason is "not_disclosed".
+	OpenValue      func(schema *table.Schema, ordinal int, sealed table.Value) (value table.Value, reason string, err error)
+	OmitsHiddenKey bool
+
 	values []table.Value
 	text   []byte
 }
 
-// FormatFields yields each column with the text of its value, which is nil for NULL and valid until the
-// next one. A binary string is 0x and hexadecimal digits.
-func (formatter *Formatter) FormatFields(schema *table.Schema, values []table.Value) iter.Seq2[*table.Column, []byte] {
-	return func(yield func(*table.Column, []byte) bool) {
-		for ordinal, value := range values {
-			var text []byte
-			column := &schema.Columns[ordinal]
-			if !value.IsNull() {
-				text = column.Type.AppendPrintableText(slices.Grow(formatter.text[:0], 1), value) // Not nil even if empty.
-				formatter.text = text
-			}
-			if !yield(column, text) {
-				return
-			}
-		}
-	}
-}
-
-// AppendObject appends an encoded row as a JSON object with all columns, in their order.
-func (formatter *Formatter) AppendObject(buffer []byte, schema *table.Schema, row []byte) ([]byte, error) {
+// AppendObject appends an encoded row as a JSON object with all columns, in their order. A binary string is 0x and
+// hexadecimal digits. A confidential value that cannot be decrypted is the object {"unreadable": reason}.
+func (formatter *Formatter) AppendObject(buffer []byte, schema *table.Schema, row []byte) (_ []byte, err error) {
 	formatter.values = slices.Grow(formatter.values[:0], len(schema.Columns))[:len(schema.Columns)]
 	if err := schema.DecodeRow(formatter.values, row); err != nil {
 		return buffer, err
 	}
 	separator := byte('{')
-	for column, text := range formatter.FormatFields(schema, formatter.values) {
+	for ordinal, value := range formatter.values {
+		column, reason := &schema.Columns[ordinal], ""
+		if column.Hidden && (formatter.OmitsHiddenKey || schema.IsCellColumn(column.ID)) {
+			continue
+		} else if value.IsSealed() && formatter.OpenValue == nil {
+			reason = "not_disclosed"
+		} else if value.IsSealed() {
+			if value, reason, err = formatter.OpenValue(schema, ordinal, value); err != nil {
+				return buffer, err
+			}
+		}
 		buffer, separator = append(AppendString(append(buffer, separator), column.Name), ':'), ','
-		if text == nil {
+		switch {
+		case reason != "":
+			buffer = append(AppendString(append(buffer, `{"unreadable":`...), reason), '}')
+		case value.IsNull():
 			buffer = append(buffer, "null"...)
-		} else {
-			buffer = AppendString(buffer, text)
+		default:
+			formatter.text = column.Type.AppendPrintableText(formatter.text[:0], value)
+			buffer = AppendString(buffer, formatter.text)
 		}
 	}
 	return append(buffer, '}'), nil

@@ -44,6 +44,8 @@ type Relation struct {
 // Options are the settings that a plan depends on.
 type Options struct {
 	Catalog Catalog
+	// Party runs the statement.
+	Party table.PartyID
 	// Database is the default database, or empty.
 	Database string
 	// Scalar binds expressions. New replaces its Resolver, and passes the previous one the nodes that do not belong to a query.
@@ -80,6 +82,7 @@ type Binder struct {
 	viewNodeCount      int
 	viewContext
 	nesting
+	confidentiality
 	// itemDepths has, for each element of a select list that contains a subquery, what a reference to it adds to the nesting depth.
 	itemDepths map[*scalar.Expr]int
 	// insertedNames are the sourceNames of the query of BindInsertedQuery.
@@ -136,7 +139,8 @@ func (binder *Binder) BindQuery(tree ast.SelectStatement) (*plan.Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	return binder.finishQuery(bound), nil
+	err = binder.traceTaint(bound.node, nil)
+	return binder.finishQuery(bound), err
 }
 
 // BindInsertedQuery binds the query of INSERT ... SELECT. with is the statement's own WITH clause, or nil.
@@ -152,7 +156,9 @@ func (binder *Binder) BindInsertedQuery(with *ast.With, tree ast.SelectStatement
 		return nil, err
 	}
 	binder.insertedNames = bound.sourceNames
-	return binder.finishQuery(binder.replaceGuardedColumns(bound, (*scalar.Expr).ExposeGuardDigits)), nil
+	bound = binder.replaceGuardedColumns(bound, (*scalar.Expr).ExposeGuardDigits)
+	err = binder.traceTaint(bound.node, nil)
+	return binder.finishQuery(bound), err
 }
 
 // CheckUpsertColumn checks a name in a value of ON DUPLICATE KEY UPDATE, after BindInsertedQuery. It must be
@@ -297,5 +303,8 @@ func addOrderAndLimit(node plan.Node, order []plan.SortKey, limit *plan.Limit) p
 
 // makeNullable returns a reference to the same slot as column whose type allows NULL.
 func makeNullable(column *scalar.Expr) *scalar.Expr {
+	if plan.GetSealedColumn(column) != nil {
+		return column.WithColumnType(column.Type.WithNullable(true))
+	}
 	return column.NewReference(column.Index, true)
 }

@@ -157,7 +157,7 @@ func (block *Block) IsOwnColumn(name *ast.ColName) bool {
 		return false // In these clauses it can be an alias.
 	}
 	value, err := current.resolveColumn(name)
-	return err == nil && value.Op == scalar.OpColumn && slices.ContainsFunc(block.Tables, func(own *plan.Table) bool { return own.HasColumnSlot(value.Index) })
+	return err == nil && value.IsColumn() && slices.ContainsFunc(block.Tables, func(own *plan.Table) bool { return own.HasColumnSlot(value.Index) })
 }
 
 // AddColumn returns a reference to a new slot, which the caller fills before it evaluates the block's expressions.
@@ -202,7 +202,7 @@ func (block *Block) finishOutputs(input plan.Node, outputs []*scalar.Expr) *plan
 
 // isOwnColumn reports whether value refers to a slot that the block's operators write, and has no guard digits to remove.
 func (block *Block) isOwnColumn(value *scalar.Expr) bool {
-	return value.Op == scalar.OpColumn && !value.HasGuardDigits() && block.binder.slotOwners[value.Index] == block
+	return value.IsColumn() && !value.HasGuardDigits() && block.binder.slotOwners[value.Index] == block
 }
 
 // projectColumns computes the selected elements of columns into new slots, and replaces their values by references.

@@ -8,7 +8,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const anyValueName = "any_value"
@@ -19,13 +18,7 @@ func (block *Block) bindAnyValue(source ast.Expr) (*scalar.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	call := scalar.Call{Name: anyValueName, Type: arguments[0].Type.WithoutBoolean().WithoutDisplayWidth(), Args: arguments, Evaluate: func(ctx *scalar.Context, node *scalar.Expr) table.Value {
-		return node.Args[0].EvaluateOperand(ctx)
-	}}
-	if arguments[0].HasGuardDigits() {
-		call.GuardScale = arguments[0].GetOperandScale()
-	}
-	return scalar.ConvertMembersToText(scalar.NewCall(call)), nil
+	return scalar.ConvertMembersToText(plan.NewIdentityCall(anyValueName, arguments[0])), nil
 }
 
 // checkFullGroupBy enforces ONLY_FULL_GROUP_BY: each column must have one value in a group.

@@ -118,8 +118,11 @@ func (binder *Binder) resolveExpression(source ast.Expr) (*scalar.Expr, error) {
 		return nil, err
 	}
 	if binder.sessionResolver != nil {
-		if resolved, err := binder.sessionResolver.Resolve(source); resolved != nil || err != nil {
-			return resolved, err
+		if resolved, err := binder.sessionResolver.Resolve(source); err != nil {
+			return nil, err
+		} else if resolved != nil {
+			binder.observeSessionNode(resolved)
+			return resolved, nil
 		}
 	}
 	block := binder.current
@@ -137,6 +140,10 @@ func (binder *Binder) resolveExpression(source ast.Expr) (*scalar.Expr, error) {
 		bindSource = (*Block).bindGroupingCall
 	case isCall && call.Name.EqualString(anyValueName) && len(call.Exprs) == 1:
 		bindSource = (*Block).bindAnyValue
+	case isCall && call.Name.EqualString(plan.NameIsReadable):
+		bindSource = (*Block).bindReadabilityTest
+	case isCall && call.Name.EqualString(plan.NameDisclose):
+		bindSource = (*Block).bindDisclosure
 	case scalar.IsAggregate(source):
 		bindSource = (*Block).bindAggregate
 	case isSubqueryExpression(source):
@@ -161,7 +168,7 @@ func (block *Block) resolveColumn(name *ast.ColName) (*scalar.Expr, error) {
 			continue
 		}
 		// Whether the block aggregates is not known yet. If it does and has no rows, its columns are NULL.
-		if value.Op == scalar.OpColumn && searched.clause.followsGrouping() && (isOuterReference || searched.clause == clauseHaving) {
+		if value.IsColumn() && searched.clause.followsGrouping() && (isOuterReference || searched.clause == clauseHaving) {
 			value = makeNullable(value)
 		}
 		return value, nil

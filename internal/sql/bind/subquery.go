@@ -112,7 +112,7 @@ func isRowIndependentString(value *scalar.Expr) bool {
 
 // needsExactEquality reports whether `operator ANY` must not compare value with a string constant as doubles. MySQL does so for other operators and expressions.
 func needsExactEquality(operator scalar.Op, value *scalar.Expr) bool {
-	return operator == scalar.OpEqual && value.Op == scalar.OpColumn && value.Type.ExceedsDoubleDigits()
+	return operator == scalar.OpEqual && value.IsColumn() && value.Type.ExceedsDoubleDigits()
 }
 
 func (block *Block) bindQuantifiedComparison(source *ast.ComparisonExpr) (*scalar.Expr, error) {

@@ -40,6 +40,7 @@ func (from *fromBinder) bindDerivedTable(query ast.SQLNode, alias string, column
 	if err != nil {
 		return relation{}, err
 	}
+	keepSealedColumns(bound)
 	return from.addComputedTable(bound, "", alias), nil
 }
 
@@ -172,6 +173,7 @@ func (from *fromBinder) addStoredTable(stored *plan.Table) relation {
 			bound.columns = append(bound.columns, plan.Column{Name: column.Name, Value: stored.NewColumnReference(ordinal), Schema: schema, Stored: column})
 		}
 	}
+	from.binder.sealColumns(stored, &bound)
 	return from.addTable(bound, schema.Database, stored.Alias)
 }
 
@@ -204,6 +206,7 @@ func (from *fromBinder) bindTableFunction(source *ast.TableFuncExpr) (relation, 
 	if err != nil {
 		return relation{}, err
 	}
+	from.binder.addSink("an argument of "+strings.ToUpper(source.Name)+"()", arguments...)
 	virtual, err := from.binder.catalog.FindTableFunction(from.scope.database, source.Name, arguments)
 	if err != nil {
 		return relation{}, err
@@ -240,5 +243,6 @@ func (from *fromBinder) addVirtualTable(virtual *plan.VirtualTable, arguments []
 		columnType.IsIdentifier = virtual.HasIdentifiers && columnType.Kind == table.TypeVarChar
 		bound.columns = append(bound.columns, plan.Column{Name: column.Name, Value: scalar.NewColumn(scan.FirstSlot+ordinal, columnType)})
 	}
+	from.binder.sealVirtualColumns(virtual, &bound)
 	return from.addComputedTable(bound, virtual.Database, alias)
 }

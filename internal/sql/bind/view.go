@@ -92,7 +92,7 @@ func (binder *Binder) markViewColumn(column *scalar.Expr) *scalar.Expr {
 	if isAccepted := binder.unresolvedView != nil; column.Type.AcceptsMixedCollations != isAccepted && column.Type.Collation != 0 {
 		columnType := column.Type
 		columnType.AcceptsMixedCollations = isAccepted
-		return scalar.NewColumn(column.Index, columnType)
+		return column.WithColumnType(columnType)
 	}
 	return column
 }
@@ -172,6 +172,8 @@ func (from *fromBinder) bindView(view *catalog.View, asOf *scalar.Expr, alias st
 			bound.columns[index].Value = scalar.NewColumn(column.Value.Index, columnType)
 		}
 	}
+	binder.observeView(view, bound)
+	keepSealedColumns(bound)
 	return from.addComputedTable(bound, view.Database, alias), nil
 }
 

@@ -7,9 +7,11 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/internal/txn/keyring"
 	"github.com/vinterhall/vinterdb/proof/expr"
 	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -30,6 +32,7 @@ var sentinelCodes = []struct {
 	{txn.ErrTransactionTooLarge, sqlerror.CodeTransactionTooLarge},
 	{txn.ErrRowTooLarge, sqlerror.CodeRowTooLarge},
 	{txn.ErrKeyTooLong, sqlerror.CodeKeyTooLong},
+	{keyring.ErrWriterNotReader, sqlerror.CodeTableAccessDenied},
 	{expr.ErrOverflow, sqlerror.CodeArithmeticOverflow},
 	{table.ErrOutOfRange, sqlerror.CodeArithmeticOverflow},
 }
@@ -55,6 +58,12 @@ func Build(err error) *sqlerror.Error {
 	}
 	if columnError, isColumnError := errors.AsType[*table.ColumnError](err); isColumnError {
 		return translateColumnError(columnError)
+	}
+	if unreadable, isUnreadable := errors.AsType[*keyring.UnreadableError](err); isUnreadable {
+		return plan.NewUnreadableError("A confidential value that the statement needs", unreadable.Reason)
+	}
+	if reader, isReaderError := errors.AsType[*keyring.ReaderError](err); isReaderError {
+		return sqlerror.NewError(sqlerror.CodeIncorrectValue, "Incorrect reader: %v", reader)
 	}
 	if violation := dml.DescribeViolation(err); violation != nil {
 		return violation

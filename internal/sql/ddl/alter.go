@@ -216,6 +216,7 @@ func (editor *tableEditor) dropColumn(name ast.ColIdent, keepsKeys bool) error {
 		}
 		return usesColumn
 	})
+	err = cmp.Or(err, editor.removeFromConfidentialRules(*column))
 	schema.Columns = slices.DeleteFunc(schema.Columns, func(column table.Column) bool { return column.ID == id })
 	if !slices.ContainsFunc(schema.Columns, func(column table.Column) bool { return !column.Hidden }) {
 		return sqlerror.NewError(sqlerror.CodeDropAllColumns, "You can't delete all columns with ALTER TABLE; use DROP TABLE instead")

@@ -39,6 +39,9 @@ func (editor *tableEditor) checkDefinition(previous *table.Schema) error {
 			return err
 		}
 	}
+	if err := editor.checkConfidentialChange(previous); err != nil {
+		return err
+	}
 	return editor.checkPolicyReads(previous)
 }
 

@@ -44,7 +44,11 @@ func FormatCreateTable(schema *table.Schema, objects *catalog.Catalog, membershi
 	if schema.Comment != "" {
 		text += " COMMENT=" + parse.QuoteString(schema.Comment)
 	}
-	return text + formatPolicyClause(formatDeclaredPolicy(schema, objects, membership))
+	text += formatPolicyClause(formatDeclaredPolicy(schema, objects, membership))
+	if schema.Policy.HidesUnreadableRows {
+		text += " /* A dump of this table is partial: it has only the rows that its party can read. */"
+	}
+	return text
 }
 
 // FormatExpression prints a stored expression from its syntax tree. The text comes

@@ -86,10 +86,12 @@ func (editor *tableEditor) appendIndexField(index *table.Index, field *ast.Index
 	return nil
 }
 
-func isHidden(column table.Column) bool { return column.Hidden }
+func (editor *tableEditor) isHiddenKey(column table.Column) bool {
+	return column.Hidden && !editor.schema.IsCellColumn(column.ID)
+}
 
 func (editor *tableEditor) hasDeclaredPrimaryKey() bool {
-	return len(editor.schema.PrimaryKey) > 0 && !slices.ContainsFunc(editor.schema.Columns, isHidden)
+	return len(editor.schema.PrimaryKey) > 0 && !slices.ContainsFunc(editor.schema.Columns, editor.isHiddenKey)
 }
 
 func (editor *tableEditor) setPrimaryKey(index table.Index) error {
@@ -99,7 +101,7 @@ func (editor *tableEditor) setPrimaryKey(index table.Index) error {
 	if slices.Max(index.PrefixLengths) > 0 {
 		return sqlerror.NewNotSupportedError("prefix lengths in a primary key")
 	}
-	editor.schema.PrimaryKey, editor.schema.Columns = index.Columns, slices.DeleteFunc(editor.schema.Columns, isHidden)
+	editor.schema.PrimaryKey, editor.schema.Columns = index.Columns, slices.DeleteFunc(editor.schema.Columns, editor.isHiddenKey)
 	return nil
 }
 

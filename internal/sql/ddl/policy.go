@@ -20,6 +20,9 @@ func (editor *tableEditor) applyPolicy(definition *parse.Policy) (err error) {
 	previous := schema.Policy
 	wasOwnerBound := previous.BindsOwner
 	schema.Policy, err = editor.resolveTablePolicy(definition)
+	if err == nil {
+		err = editor.applyConfidentialRules(definition, &previous)
+	}
 	if err != nil {
 		return err
 	}

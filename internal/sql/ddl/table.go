@@ -64,7 +64,7 @@ func (planner *planner) createTable(tree *ast.DDL) error {
 	return editor.checkDefinition(nil)
 }
 
-// copyDefinition implements CREATE TABLE ... LIKE, which copies neither foreign keys nor the policy.
+// copyDefinition implements CREATE TABLE ... LIKE, which copies no foreign keys, and of the policy only the confidential columns.
 func (editor *tableEditor) copyDefinition(sourceName ast.TableName) error {
 	name, err := editor.authorizeName(sourceName, account.Select)
 	if err != nil {
@@ -75,7 +75,7 @@ func (editor *tableEditor) copyDefinition(sourceName ast.TableName) error {
 		return err
 	}
 	editor.schema, editor.CopiedSchema = source.Clone(), source
-	editor.schema.ID, editor.schema.Version, editor.schema.ForeignKeys, editor.schema.Policy = 0, 0, nil, table.Policy{}
+	editor.schema.ID, editor.schema.Version, editor.schema.ForeignKeys, editor.schema.Policy = 0, 0, nil, copyConfidentialRules(editor.schema.Policy)
 	return editor.recompileChecks(&table.Schema{}) // The source's compiled forms may differ from their text.
 }
 

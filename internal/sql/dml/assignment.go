@@ -100,6 +100,7 @@ func (target *target) computeUpdate(ctx *scalar.Context, writer Writer, key []by
 	}
 	if target.isOnlyTable {
 		copy(visible, before)
+		ctx.Row[target.KeySlot] = table.NewBytes(key)
 	}
 	if target.condition != nil {
 		if isSelected := target.condition.IsTrue(ctx); !isSelected {
@@ -114,7 +115,7 @@ func (target *target) computeUpdate(ctx *scalar.Context, writer Writer, key []by
 		update.values[assignment.ordinal], visible[assignment.ordinal] = value, value
 	}
 	for _, assignment := range target.assignments {
-		if update.values[assignment.ordinal] != before[assignment.ordinal] {
+		if !writer.isSameValue(target.Schema, assignment.ordinal, before[assignment.ordinal], update.values[assignment.ordinal]) {
 			update.changed = update.changed.With(assignment.column.ID)
 		}
 	}

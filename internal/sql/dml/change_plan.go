@@ -128,6 +128,9 @@ func (planner *Planner) planDelete(tree *ast.Delete) (Plan, error) {
 }
 
 func (planner *Planner) finishChange(change *changePlan, block *bind.Block) (err error) {
+	if err := planner.protectChange(change, block); err != nil {
+		return err
+	}
 	change.deferral = planner.planDeferredChange(change, block.Finish(nil).Root)
 	var outputs []*scalar.Expr
 	var assignments []columnValue

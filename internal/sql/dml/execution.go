@@ -134,7 +134,7 @@ func (execution *Execution) addRow(width int) []table.Value {
 
 func (execution *Execution) resetContext(slotCount int) *scalar.Context {
 	execution.ctx.Reset(execution.Statement, execution.Parameters)
-	execution.ctx.Row = append(execution.ctx.Row[:0], make([]table.Value, slotCount)...)
+	execution.ctx.Row, execution.ctx.Executor = append(execution.ctx.Row[:0], make([]table.Value, slotCount)...), execution
 	return &execution.ctx
 }
 

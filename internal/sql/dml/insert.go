@@ -197,6 +197,9 @@ func (writer Writer) insertOrFindDuplicate(schema *table.Schema, values []table.
 	if !isDuplicate {
 		return nil, err
 	}
+	if isHidden, readErr := writer.isHiddenRow(schema, duplicate.PrimaryKey); isHidden || readErr != nil {
+		return nil, cmp.Or(readErr, err)
+	}
 	// A concurrent insert of an earlier key would become the first duplicate, so their absence is a read.
 	for _, index := range schema.ListIndexes() {
 		if index.ID == duplicate.Index.ID {

@@ -78,6 +78,9 @@ func (planner *Planner) planInsert(tree *ast.Insert) (Plan, error) {
 	if err == nil && len(tree.OnDup) > 0 {
 		insert.onDuplicate, err = insert.bindDuplicateUpdate(binder, tree)
 	}
+	if err == nil {
+		err = planner.protectInsert(insert, binder, source)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -111,6 +114,9 @@ func (planner *Planner) planInsertTarget(tree *ast.Insert) (*insertPlan, *insert
 		required |= account.Update | account.Select
 	}
 	schema, err := planner.resolveTarget(tree.Table, required)
+	if err == nil && len(tree.Columns) == 0 {
+		err = checkColumnList(schema)
+	}
 	if err != nil {
 		return nil, nil, err
 	}

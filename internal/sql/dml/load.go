@@ -174,6 +174,9 @@ func (planner *Planner) planFields(loader *Loader, block *bind.Block) (err error
 		}
 		loader.cells = append(loader.cells, cell)
 	}
+	if err := planner.protectValues(block, loader.schema, loader.cells); err != nil {
+		return err
+	}
 	loader.scope, err = planner.newScope(block, loader.cells)
 	return err
 }

@@ -46,6 +46,9 @@ func (writer Writer) checkCondition(schema *table.Schema, kind policy.CheckKind,
 		}
 		inputs.GetNewRow()[ordinal] = value
 	}
+	if key != nil && values != nil {
+		setPayloadInputs(schema, inputs, assigned)
+	}
 	denial := writer.findDenial(schema, check, evaluator, inputs, key, limitsColumns, assigned)
 	if denial != nil && key != nil {
 		_, err = writer.Transaction.Get(schema, key, columns)

@@ -19,6 +19,8 @@ func (writer Writer) CheckReinsertion(ctx context.Context, user *account.Account
 	defer rows.Close()
 	if !rows.Next() {
 		return rows.Err()
+	} else if current.HasConfidentialColumns() {
+		return sqlerror.NewError(sqlerror.CodeTableAccessDenied, "table '%s' has confidential values, and a dump has only those that its party could read", current.Name)
 	}
 	err := cmp.Or(user.CheckPrivileges(account.Insert, account.NewScope(current.Database, current.Name)), writer.checkPermission(recreated, txbody.Insert),
 		writer.checkRulesAcrossRows(recreated))

@@ -19,6 +19,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/internal/txn/keyring"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -47,6 +48,8 @@ type Node interface {
 	ledgerdb.Node
 	dml.AutoIncrementAllocator
 
+	// Keyring returns the party's keys for confidential columns, or nil if it has none.
+	Keyring() *keyring.Keyring
 	// BeginRead is called before a statement takes a snapshot. Unless it reports
 	// the node as stale, the snapshot has every write that the party acknowledged.
 	BeginRead(ctx context.Context) (isStale bool)

@@ -52,8 +52,8 @@ type execution struct {
 	// ctx and scratch format the values of a result set.
 	ctx     scalar.Context
 	scratch []byte
-	// resultColumns are those of the query that runs. Its rows go to sendRow, which is execution.writeRow.
-	resultColumns []plan.Column
+	// resultQuery is the query that runs. Its rows go to sendRow, which is execution.writeRow.
+	resultQuery   *plan.Query
 	sendRow       func([]table.Value) error
 	foundRowCount uint64
 }
@@ -90,7 +90,7 @@ func (execution *execution) release() {
 	if execution.write.Session != nil {
 		execution.write.Reset()
 	}
-	execution.session, execution.environment.Transaction, execution.shownSnapshot, execution.resultColumns = nil, nil, nil, nil
+	execution.session, execution.environment.Transaction, execution.shownSnapshot, execution.resultQuery = nil, nil, nil, nil
 	execution.isPlanned, execution.isDescribing, execution.hasAssignedID, execution.assignedID = false, false, false, 0
 	executionPool.Put(execution)
 }
@@ -105,6 +105,7 @@ func (execution *execution) beginAttempt(ctx context.Context, transaction *txn.T
 	execution.checksum, execution.hasSideEffects, environment.ClaimedKeys = 0, false, nil
 	session.recording.rewindInputs(statement)
 	transaction.SetContext(ctx)
+	transaction.SetKeyring(session.engine.node.Keyring())
 }
 
 func (execution *execution) addWarning(code sqlerror.Code, message string) {

@@ -13,8 +13,12 @@ func (session *Session) prepareNamedStatement(tree *ast.Prepare) error {
 	session.objects.dropStatement(tree.Name)
 	session.statement.isPrepare = true
 	text := tree.Expr
-	if name, isVariable := strings.CutPrefix(text, "@"); isVariable {
-		text = session.objects.variables[foldVariableName(name)].value.Text()
+	if strings.HasPrefix(text, "@") {
+		stored, err := session.getPublicVariable(text)
+		if err != nil {
+			return err
+		}
+		text = stored.value.Text()
 	}
 	session.statement.namedText = text
 	return session.objects.addStatement(tree.Name, len(text), func() (*preparedStatement, error) { return session.prepareStatement(text) })
@@ -28,7 +32,10 @@ func (execution *execution) executeNamedStatement(tree *ast.Execute) error {
 	}
 	defer func() { session.statement.namedText = prepared.text }() // Each attempt resets session.statement.
 	for _, name := range tree.VarList {
-		stored := session.objects.variables[foldVariableName(strings.TrimPrefix(name, "@"))]
+		stored, err := session.getPublicVariable(name)
+		if err != nil {
+			return err
+		}
 		parameter := scalar.Parameter{Value: stored.value}
 		if stored.valueType.IsBinaryString() {
 			parameter.Form = scalar.FormBinary

@@ -64,6 +64,7 @@ func (privilege tablePrivilege) checkUser(user *account.Account) error {
 type variableType struct {
 	name      string
 	valueType table.Type
+	secrecy   plan.Secrecy
 }
 
 func (planned *statementPlan) isValidFor(execution *execution) bool {
@@ -72,7 +73,7 @@ func (planned *statementPlan) isValidFor(execution *execution) bool {
 		return false
 	}
 	for _, assumed := range planned.variableTypes {
-		if actual := session.objects.variables[assumed.name].valueType; !assumed.valueType.Equal(&actual.Type) {
+		if actual := session.objects.variables[assumed.name]; !assumed.valueType.Equal(&actual.valueType.Type) || assumed.secrecy != actual.secrecy {
 			return false
 		}
 	}
@@ -197,7 +198,7 @@ func (planner *planner) newBindOptions(resolver scalar.ResolverFunc) bind.Option
 		return resolveSession(source)
 	})
 	return bind.Options{
-		Catalog: planner, Database: planner.database, Scalar: binder, RequiresFullGroupBy: planner.settings.RequiresFullGroupBy,
+		Catalog: planner, Party: planner.session.engine.node.Party(), Database: planner.database, Scalar: binder, RequiresFullGroupBy: planner.settings.RequiresFullGroupBy,
 		ViewCatalog: viewAccess{planner}, ViewResolver: restrictToViews(resolveSession), ReserveView: planner.reserveView,
 		ConvertColumnType: ddl.ConvertType, ListAddedColumns: planner.execution.listAddedColumns,
 	}
@@ -216,7 +217,7 @@ func (planner *planner) newBinder(resolver scalar.ResolverFunc) *bind.Binder {
 func (planner *planner) newWritePlanner() *dml.Planner {
 	return &dml.Planner{
 		Catalog: planner.execution.environment.Transaction.Catalog(), Database: planner.database, AllowsDeferral: !planner.session.engine.disablesOptimizer,
-		NewBinder: planner.newBinder, BuildProgram: planner.buildProgram, RequirePrivileges: planner.requirePrivileges,
+		NewBinder: planner.newBinder, BuildProgram: planner.buildWriteProgram, RequirePrivileges: planner.requirePrivileges,
 		ReadInsertIDPerRow: func() { planner.recordInsertIDRead().isAlwaysVolatile = true },
 	}
 }

@@ -26,6 +26,9 @@ func (execution *execution) runPlanned(cached *statement, tree ast.Statement, is
 		if err == nil {
 			err = execution.session.checkWriteLock(tree, planned)
 		}
+		if err == nil && planned.query != nil && planned.query.Query().ForeignConfidentialView != nil {
+			err = execution.session.admitForeignView(planned.query.Query().ForeignConfidentialView, cached.parsed.LocksRows)
+		}
 		if err != nil {
 			return err
 		}
@@ -106,7 +109,7 @@ func (execution *execution) skipSideEffect() bool {
 func (execution *execution) sendRows(planned *statementPlan) (err error) {
 	execution.session.beginResultSet(&planned.result)
 	execution.ctx.Reset(&execution.scalar, nil)
-	execution.resultColumns = planned.query.Query().Columns
+	execution.resultQuery = planned.query.Query()
 	execution.foundRowCount, err = planned.query.Run(execution.environment, execution.sendRow)
 	execution.addToChecksum(table.NewUint(execution.foundRowCount))
 	return err
@@ -123,7 +126,7 @@ func (execution *execution) writeRow(row []table.Value) error {
 	execution.addToChecksum(row...)
 	conn.BeginRow()
 	for index, value := range row {
-		switch kind, valueType := value.Kind(), &execution.resultColumns[index].Value.Type; {
+		switch kind, valueType := value.Kind(), &execution.resultQuery.Columns[index].Value.Type; {
 		case kind == table.KindNull:
 			conn.AppendNull()
 		case kind == table.KindString && valueType.Kind != table.TypeJSON:
@@ -145,7 +148,7 @@ func (execution *execution) writeRow(row []table.Value) error {
 
 // readSingleRow returns nil if the query has no row.
 func (execution *execution) readSingleRow(planned *statementPlan) (values []table.Value, err error) {
-	execution.resultColumns = planned.query.Query().Columns
+	execution.resultQuery = planned.query.Query()
 	_, err = planned.query.Run(execution.environment, func(row []table.Value) error {
 		if values != nil {
 			return sqlerror.NewError(sqlerror.CodeTooManyRows, "Result consisted of more than one row")
@@ -174,7 +177,7 @@ func (execution *execution) executeSelectInto(cached *statement, variables ast.V
 		if !isUserVariable {
 			return sqlerror.NewError(sqlerror.CodeUndeclaredVariable, "Undeclared variable: %s", name)
 		}
-		result.AffectedRows, err = 1, session.SetUserVariable(name, values[index], &execution.resultColumns[index].Value.Type)
+		result.AffectedRows, err = 1, session.assignResult(name, values[index], execution.resultQuery, index)
 	}
 	if err != nil {
 		return err

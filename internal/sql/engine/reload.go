@@ -182,6 +182,9 @@ func (session *Session) recreateTable(reloaded *reloadedTable, earlier *state.Sn
 
 // copyRows inserts the rows that schema has in source into the present table of that name.
 func (session *Session) copyRows(source *state.Snapshot, schema *table.Schema) error {
+	if schema.HasConfidentialColumns() && source.RowCount(schema.ID) > 0 {
+		return sqlerror.NewError(sqlerror.CodeConflict, "another session has written confidential values to the table")
+	}
 	var names []string
 	for _, column := range schema.Columns {
 		if !column.Hidden {

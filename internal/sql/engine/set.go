@@ -57,7 +57,7 @@ func (execution *execution) assignValues(session *Session, tree *ast.Set, comput
 			err = execution.assignPlainValue(session, assignment)
 			continue
 		case assignment.Scope == ast.SetScope_User:
-			err = session.SetUserVariable(assignment.Name.Name.String(), computed[position], &execution.resultColumns[position].Value.Type)
+			err = session.assignResult(assignment.Name.Name.String(), computed[position], execution.resultQuery, position)
 		default:
 			err = session.assignSystemVariable(assignment, computed[position])
 		}
@@ -84,7 +84,11 @@ func (planner *planner) bindSet(tree *ast.Set) (*plan.Query, error) {
 			query.SelectExprs = append(query.SelectExprs, &ast.AliasedExpr{Expr: assignment.Expr})
 		}
 	}
-	return planner.newBinder(nil).BindInsertedQuery(nil, query)
+	bound, err := planner.newBinder(nil).BindInsertedQuery(nil, query)
+	if err != nil {
+		return nil, err
+	}
+	return bound, checkSystemAssignments(tree, bound)
 }
 
 func (execution *execution) assignPlainValue(session *Session, assignment *ast.SetVarExpr) (err error) {

@@ -38,7 +38,9 @@ func (session *Session) beginRead() (isStale bool, err error) {
 // In autocommit mode it also commits. If that loses a conflict it calls run again on a
 // new snapshot, so a write statement must send nothing before runStatement returns.
 func (session *Session) runStatement(isWrite bool, run func(*txn.Transaction) error) (Commit, error) {
-	if session.isExplicit || !session.IsAutocommit {
+	if isWrite && session.foreignView != nil {
+		return Commit{}, newForeignViewError(session.foreignView)
+	} else if session.isExplicit || !session.IsAutocommit {
 		return Commit{}, session.runAttempt(isWrite, false, run)
 	}
 	accessMode := session.accessMode

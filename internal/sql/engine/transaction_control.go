@@ -6,6 +6,7 @@ import (
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/settings"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
@@ -48,6 +49,8 @@ type transactionState struct {
 	// hasWithheldThreshold says that a write read a row only to keep a threshold out of the ledger.
 	hasWithheldThreshold bool
 	request              requestState
+	// foreignView is nil, or the plan.Query.ForeignConfidentialView of a statement.
+	foreignView *catalog.View
 	// recording is nil until a statement runs in a read-write transaction.
 	recording *recording
 	// expiry is that of the first ordered attempt, or 0.

@@ -6,6 +6,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
+	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -15,13 +16,24 @@ import (
 type userVariable struct {
 	value     table.Value
 	valueType scalar.Type
+	secrecy   plan.Secrecy
 }
 
 func foldVariableName(name string) string { return strings.ToLower(strings.Trim(name, "`'\"")) }
 
-// SetUserVariable implements dml.Session. As in MySQL, a variable holds a number or a string.
+// SetUserVariable implements dml.Session.
 func (session *Session) SetUserVariable(name string, value table.Value, valueType *scalar.Type) error {
-	stored := userVariable{value, scalar.Parameter{Value: value}.GetType()}
+	return session.storeVariable(name, value, valueType, plan.Public)
+}
+
+// assignResult stores the value of the column of query at position.
+func (session *Session) assignResult(name string, value table.Value, query *plan.Query, position int) error {
+	return session.storeVariable(name, value, &query.Columns[position].Value.Type, getResultSecrecy(query, position))
+}
+
+// storeVariable converts value to a number or a string, as MySQL does.
+func (session *Session) storeVariable(name string, value table.Value, valueType *scalar.Type, secrecy plan.Secrecy) error {
+	stored := userVariable{value, scalar.Parameter{Value: value}.GetType(), secrecy}
 	if isString := valueType.IsCharacterString() || valueType.IsBinaryString() || len(valueType.Members) > 0; isString {
 		stored.valueType = scalar.NewStringType(table.LongBlobLength, valueType.Collation)
 	} else if !value.IsNull() && !value.IsExactNumber() && !value.IsFloat() {
@@ -47,11 +59,15 @@ func (planner *planner) bindVariable(source *ast.ColName) (*scalar.Expr, error) 
 		return bindSystemVariable(name)
 	}
 	name = foldVariableName(name)
-	valueType := planner.session.objects.variables[name].valueType
-	planner.variableTypes = append(planner.variableTypes, variableType{name, valueType.Type})
-	return scalar.NewCall(scalar.Call{Name: "@" + name, Type: valueType.WithNullable(true), Evaluate: func(ctx *scalar.Context, _ *scalar.Expr) table.Value {
+	stored := planner.session.objects.variables[name]
+	planner.variableTypes = append(planner.variableTypes, variableType{name, stored.valueType.Type, stored.secrecy})
+	call := scalar.Call{Name: "@" + name, Type: stored.valueType.WithNullable(true), Evaluate: func(ctx *scalar.Context, _ *scalar.Expr) table.Value {
 		return getExecution(ctx).session.objects.variables[name].value
-	}}), nil
+	}}
+	if stored.secrecy != plan.Public {
+		call.Data = stored.secrecy
+	}
+	return scalar.NewCall(call), nil
 }
 
 // lookUpScopedVariable takes a name in lower case, which may start with its scope.

@@ -103,6 +103,9 @@ func (program *Program) encodeSelection(parameters []scalar.Parameter) []byte {
 		return nil
 	}
 	selection := []byte("selection")
+	if program.query.Taint != nil {
+		return selection // Other parties see its hash, which would confirm a guess of a value that is compared with a confidential one.
+	}
 	for _, parameter := range parameters {
 		selection = parameter.Value.AppendEncoding(selection)
 	}
@@ -112,7 +115,9 @@ func (program *Program) encodeSelection(parameters []scalar.Parameter) []byte {
 // findLockedRows returns at most txn.MaxRowLocks distinct rows, and records no read.
 // Locks are advisory, so an error of the query itself is left for Run to report.
 func (program *Program) findLockedRows(environment Environment) (rows []txn.RowAccess, isComplete bool) {
+	keys := environment.Transaction.Keyring()
 	environment.Transaction = txn.BeginReadOnly(environment.Transaction.Snapshot())
+	environment.Transaction.SetKeyring(keys)
 	pooled := program.acquireInstance(environment)
 	pooled.statement.AddWarning = nil
 	pooled.emit = func([]table.Value) error { return nil }

@@ -45,6 +45,8 @@ func (printer *printer) formatOperand(node *scalar.Expr, needsParentheses bool, 
 		return "..."
 	case node.Op == scalar.OpColumn:
 		return printer.formatSlot(node.Index)
+	case plan.GetSealedColumn(node) != nil:
+		return node.Name + "(" + printer.formatSlot(node.Args[0].Index) + ")"
 	case node.Op == scalar.OpConstant:
 		return formatValue(node.Type, node.Value)
 	case node.Op == scalar.OpParameter:

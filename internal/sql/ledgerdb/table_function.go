@@ -46,7 +46,7 @@ func NewTableFunction(cancel context.Context, session Session, function string, 
 		return nil, sqlerror.NewError(sqlerror.CodeUnknownTable, "Table '%s.%s' doesn't exist", name.Database, name.Table)
 	}
 	scan := func(ctx *scalar.Context, request plan.VirtualRequest, emit func([]table.Value) error) error {
-		reader := &versionReader{source: newSource(ctx, emit), name: name, timeline: timeline, output: last.Schema}
+		reader := &versionReader{source: newSource(ctx, emit), name: name, timeline: timeline, output: last.Schema, isRead: request.IsRead}
 		reader.origins.Ledger = reader.Ledger()
 		if strings.EqualFold(function, historyName) {
 			return reader.readHistory(&request)
@@ -54,7 +54,7 @@ func NewTableFunction(cancel context.Context, session Session, function string, 
 		return reader.readChanges(&request)
 	}
 	return &plan.VirtualTable{
-		Name: function, Columns: describeVersionColumns(last.Schema), Scan: scan,
+		Name: function, Columns: describeVersionColumns(last.Schema), ConfidentialColumns: describeConfidentialColumns(timeline, last.Schema), Scan: scan,
 		IndexedColumnCount: changeIndexCount, IsAscendingOnly: strings.EqualFold(function, changesName),
 	}, nil
 }

@@ -2,7 +2,6 @@ package ledgerdb
 
 import (
 	"cmp"
-	"encoding/json"
 	"math/big"
 	"slices"
 	"strings"
@@ -20,6 +19,9 @@ import (
 	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
+
+// firstStoredOrdinal is the number of columns that precede those of the table.
+const firstStoredOrdinal = 6
 
 // describeVersionColumns returns the columns of the rows that emitChange builds.
 func describeVersionColumns(output *table.Schema) []table.Column {
@@ -52,6 +54,8 @@ type versionReader struct {
 	timeline *history.Timeline
 	output   *table.Schema
 	origins  changelist.OriginReader
+	// isRead is plan.VirtualRequest.IsRead.
+	isRead []bool
 	// keyTypes are the types of the key arguments of LEDGER_HISTORY.
 	keyTypes []*scalar.Type
 	// lineage caches sharesColumnIDs.
@@ -150,8 +154,8 @@ func (reader *versionReader) emitChange(change *history.Change) error {
 	}
 	row := record{int64(change.Height), int64(change.Position), origin.Timestamp, party, user, string(change.Operation)}
 	row, err = reader.appendColumns(row, change.Schema, shown)
-	oldRow, oldErr := formatJSON(change.Schema, change.OldRow)
-	newRow, newErr := formatJSON(change.Schema, change.Row)
+	oldRow, oldErr := reader.formatJSON(len(row), change.Schema, change.OldRow)
+	newRow, newErr := reader.formatJSON(len(row)+1, change.Schema, change.Row)
 	if err = cmp.Or(err, oldErr, newErr); err != nil {
 		return err
 	}
@@ -168,8 +172,12 @@ func (reader *versionReader) appendColumns(row record, schema *table.Schema, dat
 	err := schema.DecodeRow(values, data)
 	for _, column := range listVisibleColumns(reader.output) {
 		var value table.Value
-		if storedOrdinal := reader.findStoredOrdinal(schema, column); storedOrdinal >= 0 {
+		switch storedOrdinal := reader.findStoredOrdinal(schema, column); {
+		case storedOrdinal < 0 || err != nil:
+		case !values[storedOrdinal].IsSealed():
 			value = reader.convertValue(values[storedOrdinal], &schema.Columns[storedOrdinal].Type, column)
+		case reader.isRead[len(row)]:
+			value, err = reader.convertSealedValue(values[storedOrdinal], schema, storedOrdinal, column)
 		}
 		row = append(row, value)
 	}
@@ -236,23 +244,13 @@ func isExactConversion(storedType *table.Type, storedText string, target *table.
 	return err == nil
 }
 
-// formatJSON returns a row as a JSON object, without a hidden key, or nil for no row.
-func formatJSON(schema *table.Schema, data []byte) (any, error) {
-	if data == nil {
+// formatJSON returns a row as a JSON object, without a hidden key, for the column at ordinal. It returns nil for no row.
+func (reader *versionReader) formatJSON(ordinal int, schema *table.Schema, data []byte) (any, error) {
+	if data == nil || !reader.isRead[ordinal] {
 		return nil, nil
 	}
-	values, fields := make([]table.Value, len(schema.Columns)), map[string]any{}
-	err := schema.DecodeRow(values, data)
-	for column, text := range new(rowjson.Formatter).FormatFields(schema, values) {
-		switch {
-		case column.Hidden:
-		case text == nil:
-			fields[column.Name] = nil
-		default:
-			fields[column.Name] = string(text)
-		}
-	}
-	text, encodingErr := json.Marshal(fields)
+	formatter := rowjson.Formatter{OmitsHiddenKey: true, OpenValue: reader.session.Transaction().OpenValueOrExplain}
+	text, err := formatter.AppendObject(nil, schema, data)
 	document, _ := jsondoc.Parse(string(text))
-	return string(document), cmp.Or(err, encodingErr)
+	return string(document), err
 }

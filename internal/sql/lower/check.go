@@ -87,5 +87,8 @@ func resolveColumn(schema *table.Schema, source ast.Expr) (*scalar.Expr, error) 
 	if ordinal < 0 || schema.Columns[ordinal].Hidden || !isAbsentOr(name.Qualifier.Name, schema.Name) || !isAbsentOr(name.Qualifier.DbQualifier, schema.Database) {
 		return nil, fmt.Errorf("%w: %s", ErrUnknownColumn, ast.String(name))
 	}
+	if !schema.IsPublicColumn(schema.Columns[ordinal].ID) {
+		return nil, fmt.Errorf("it reads the confidential column '%s'", name.Name.String())
+	}
 	return scalar.NewColumn(ordinal, scalar.NewColumnType(&schema.Columns[ordinal])), nil
 }

@@ -21,6 +21,8 @@ type joinGraph struct {
 	needed     request
 	relations  []*joinedRelation
 	conditions []joinCondition
+	// confidentialConditions are not among conditions.
+	confidentialConditions []*scalar.Expr
 	// splitCount is the number of relations so far, including those that addNode has yet to visit.
 	splitCount int
 }
@@ -60,6 +62,7 @@ func (optimizer *optimizer) newJoinGraph(node plan.Node, needed request) *joinGr
 			relation.isLateral, relation.predecessors = lateral != 0, lateral|graph.findRelations(relation.outerConditions...)&^(1<<index)
 		}
 	}
+	graph.postponeDecryptingRelations()
 	for index := range graph.conditions {
 		condition := &graph.conditions[index]
 		condition.relations = graph.findRelations(condition.Expr)
@@ -92,6 +95,10 @@ func hasCorrelatedSubquery(expression *scalar.Expr) (isFound bool) {
 func (graph *joinGraph) addConditions(conditions []*scalar.Expr) {
 	for _, condition := range conditions {
 		for _, conjunct := range factorDisjunction(condition) {
+			if graph.query.Taint.IsConfidentialCondition(conjunct) {
+				graph.confidentialConditions = append(graph.confidentialConditions, conjunct)
+				continue
+			}
 			graph.learnDomain(conjunct)
 			graph.conditions = append(graph.conditions, joinCondition{Expr: conjunct})
 		}

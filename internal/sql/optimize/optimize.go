@@ -6,6 +6,7 @@
 package optimize
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
@@ -48,7 +49,7 @@ type candidate struct {
 	isOrdered bool
 }
 
-// Optimize modifies query. It fails only with the error of ctx, after which query is unusable.
+// Optimize modifies query. After an error, such as that of ctx, query is unusable.
 func Optimize(ctx context.Context, query *plan.Query) error {
 	query.UsesRowCounts = len(query.Tables) > 1
 	optimizer := newOptimizer(ctx, query)
@@ -66,7 +67,7 @@ func Optimize(ctx context.Context, query *plan.Query) error {
 			}
 		}
 	})
-	return ctx.Err()
+	return cmp.Or(ctx.Err(), checkScanKeys(query))
 }
 
 func newOptimizer(ctx context.Context, query *plan.Query) *optimizer {
@@ -87,7 +88,8 @@ func (optimizer *optimizer) planNode(node plan.Node, needed request) candidate {
 	if optimizer.ctx.Err() != nil {
 		return candidate{node: plan.SingleRow{}}
 	}
-	return optimizer.newJoinGraph(node, needed).choosePlan()
+	graph := optimizer.newJoinGraph(node, needed)
+	return graph.addConfidentialConditions(graph.choosePlan())
 }
 
 // planRelation plans an operator that is not a join.

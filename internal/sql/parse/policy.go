@@ -33,6 +33,11 @@ type Policy struct {
 	IsAlteredByOwner, IsAlteredByQuorum bool
 	// BindsOwner (BINDS OWNER) keeps the protection of the rows that other parties wrote under an earlier policy.
 	BindsOwner bool
+
+	ConfidentialRules []ConfidentialRule
+	// Erasers is nil, or applies to each of ConfidentialRules that has none of its own.
+	Erasers             *PartyList
+	HidesUnreadableRows bool
 }
 
 // PartyRule says which parties may perform one kind of operation.
@@ -46,9 +51,11 @@ type PartyRule struct {
 
 // The first words of the rules.
 var (
-	writeRules    = []string{"INSERT BY", "UPDATE BY", "DELETE BY"}
-	checkRules    = []string{"INSERT CHECK", "UPDATE CHECK", "DELETE CHECK"}
-	tableRules    = slices.Concat(writeRules, checkRules, []string{"APPEND ONLY", "OWNER COLUMN", "REFERENCES BY", "ALTER BY", "BINDS OWNER", "TRANSACTION CHECK", "UPDATE COLUMNS"})
+	writeRules = []string{"INSERT BY", "UPDATE BY", "DELETE BY"}
+	checkRules = []string{"INSERT CHECK", "UPDATE CHECK", "DELETE CHECK"}
+	tableRules = slices.Concat(writeRules, checkRules, []string{
+		"APPEND ONLY", "OWNER COLUMN", "REFERENCES BY", "ALTER BY", "BINDS OWNER", "TRANSACTION CHECK", "UPDATE COLUMNS", "SELECT", "ERASE BY", "HIDE UNREADABLE ROWS",
+	})
 	databaseRules = slices.Concat([]string{"SELECT BY", "CREATE BY"}, writeRules)
 )
 
@@ -88,6 +95,8 @@ func parsePolicy(cursor *cursor, allowedRules []string) *Policy {
 			setRules = writeRules[table.WriteUpdate:]
 		case "BINDS OWNER":
 			setRules = []string{"ALTER BY"}
+		case "SELECT":
+			setRules = nil
 		}
 		for _, rule := range setRules {
 			if isSet[rule] {
@@ -98,6 +107,9 @@ func parsePolicy(cursor *cursor, allowedRules []string) *Policy {
 		policy.parseRule(cursor, allowedRules[index])
 	}
 	cursor.expect(")")
+	if len(policy.ConfidentialRules) == 0 && (policy.Erasers != nil || policy.HidesUnreadableRows) {
+		cursor.fail(sqlerror.NewError(sqlerror.CodeSyntax, "ERASE BY and HIDE UNREADABLE ROWS need a rule SELECT (columns) BY (readers)"))
+	}
 	return policy
 }
 
@@ -132,8 +144,14 @@ func (policy *Policy) parseRule(cursor *cursor, rule string) {
 	case "SELECT BY":
 		policy.IsPublic = !parsePartyRule(cursor).IsRestricted
 		if !policy.IsPublic {
-			cursor.fail(sqlerror.NewNotSupportedError("private databases: all parties and the log's operator can read every database"))
+			cursor.fail(sqlerror.NewNotSupportedError("private databases: all parties and the log's operator can read every database, except a table's confidential columns"))
 		}
+	case "SELECT":
+		policy.ConfidentialRules = append(policy.ConfidentialRules, parseConfidentialRule(cursor))
+	case "ERASE BY":
+		policy.Erasers = parsePartyList(cursor)
+	case "HIDE UNREADABLE ROWS":
+		policy.HidesUnreadableRows = true
 	case "BINDS OWNER":
 		policy.BindsOwner = true
 	case "ALTER BY":

@@ -28,6 +28,10 @@ type Query struct {
 	LockMode txn.LockMode
 	// LocksLimitedTable says that FOR UPDATE applies to a view or derived table that has a LIMIT.
 	LocksLimitedTable bool
+	// Taint is nil unless the statement uses a confidential value.
+	Taint *Taint
+	// ForeignConfidentialView is nil, or a view of another party that reads a confidential column.
+	ForeignConfidentialView *catalog.View
 }
 
 // Column is a column of a result, or of a table in a FROM clause.

@@ -131,6 +131,14 @@ func (path IndexPath) WithRange(lower, upper Bound, like *scalar.Expr) IndexPath
 	return path
 }
 
+// ListValues returns the expressions from which the path's keys are computed.
+func (path *IndexPath) ListValues() (values []*scalar.Expr) {
+	for _, list := range path.Prefix {
+		values = append(values, list.Values...)
+	}
+	return appendNonNil(values, path.Lower.Value, path.Upper.Value, path.Like)
+}
+
 // IsTruncated reports whether the index has only a prefix of the column at position.
 func (path *IndexPath) IsTruncated(position int) bool {
 	return position < len(path.Index.PrefixLengths) && path.Index.PrefixLengths[position] > 0

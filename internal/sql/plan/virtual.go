@@ -17,8 +17,17 @@ type VirtualTable struct {
 	IsAscendingOnly    bool
 	// HasIdentifiers sets scalar.Type.IsIdentifier for the VARCHAR columns.
 	HasIdentifiers bool
+	// ConfidentialColumns is indexed by ordinal.
+	ConfidentialColumns map[int]ConfidentialColumn
 	// Scan calls emit with each row, which emit does not retain. It may produce more rows than request selects.
 	Scan func(ctx *scalar.Context, request VirtualRequest, emit func(row []table.Value) error) error
+}
+
+// ConfidentialColumn describes a column of a VirtualTable.
+type ConfidentialColumn struct {
+	Secrecy Secrecy
+	// Sealed is nil if the table produces only plaintext in the column.
+	Sealed *SealedColumn
 }
 
 // VirtualRequest selects rows of a VirtualTable.

@@ -227,6 +227,11 @@ func (compiler *compiler) compareRows(operator expr.Operator, left, right ast.Ex
 	rightRow, isRightRow := right.(ast.ValTuple)
 	switch {
 	case !isLeftRow && !isRightRow:
+		if operator == expr.OpNullSafeEqual {
+			if comparison, isComparison := compiler.compilePayloadComparison(left, right); isComparison {
+				return comparison
+			}
+		}
 		return compiler.compare(operator, compiler.compileAll(left, right)...)
 	case len(leftRow) != len(rightRow):
 		return compiler.fail(sqlerror.NewError(sqlerror.CodeOperandColumns, "Operand should contain %d column(s)", max(len(leftRow), 1)))

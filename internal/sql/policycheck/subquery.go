@@ -44,7 +44,9 @@ func (compiler *compiler) compileColumn(reference *ast.ColName) operand {
 			continue
 		} else if enclosing.schema == nil {
 			return compiler.readSourceColumn(depth, name, nil)
-		} else if column := findVisibleColumn(enclosing.schema, name); column != nil {
+		} else if column := findVisibleColumn(enclosing.schema, name); column != nil && !enclosing.schema.IsPublicColumn(column.ID) {
+			return compiler.refuseConfidentialColumn(column)
+		} else if column != nil {
 			return compiler.readSourceColumn(depth, column.Name, &column.Type)
 		}
 	}
@@ -54,6 +56,8 @@ func (compiler *compiler) compileColumn(reference *ast.ColName) operand {
 	}
 	column := findVisibleColumn(compiler.Schema, name)
 	switch isOverGroup := compiler.kind == policy.TransactionCheck && !compiler.isInTotal; {
+	case column != nil && !compiler.Schema.IsPublicColumn(column.ID):
+		return compiler.refuseConfidentialColumn(column)
 	case column != nil && isOverGroup && (prefix == table.OldInputPrefix || !slices.Contains(compiler.Schema.Policy.Transaction.GroupBy, column.ID)):
 		return compiler.refuse("has %s outside SUM and COUNT, where only the columns of GROUP BY have a value", ast.String(reference))
 	case column == nil || !slices.Contains(prefixes, prefix) || !reference.Qualifier.DbQualifier.IsEmpty():

@@ -26,7 +26,7 @@ func chooseDomain(left, right *Expr) family {
 		return familyTime
 	case families.isWithin(familyTemporal | familyString):
 		return familyDatetime
-	case left.Op == OpColumn && left.Type.isIn(familyDatetime) && right.IsRowIndependent():
+	case left.IsColumn() && left.Type.isIn(familyDatetime) && right.IsRowIndependent():
 		return familyDatetime
 	case left.Type.isIn(familyExact) && right.Type.isIn(familyString) && right.IsRowIndependent():
 		return familyExact

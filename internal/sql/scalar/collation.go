@@ -162,7 +162,7 @@ func findFirstTextColumn(operands []*Expr) *Type {
 	for _, operand := range operands {
 		if !operand.Type.isIn(familyString) || operand.Type.Coercibility > CoercibilityColumn || getSubqueryName(operand) != "" {
 			continue
-		} else if operand.Type.Coercibility == CoercibilityColumn && (operand.Type.AcceptsMixedCollations || operand.Op == OpColumn) {
+		} else if operand.Type.Coercibility == CoercibilityColumn && (operand.Type.AcceptsMixedCollations || operand.IsColumn()) {
 			return &operand.Type
 		} else if column := findFirstTextColumn(operand.Args); column != nil {
 			return column

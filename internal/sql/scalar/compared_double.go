@@ -36,7 +36,7 @@ func convertComparedDoubles(operands ...*Expr) []*Expr {
 	isInconvertible := func(operand *Expr) bool {
 		return !operand.IsRowIndependent() || !operand.Type.getFamily().isWithin(familyNumber|familyString)
 	}
-	if column.Op != OpColumn || column.HasGuardDigits() || !column.Type.ExceedsDoubleDigits() || slices.ContainsFunc(others, isInconvertible) {
+	if !column.IsColumn() || column.HasGuardDigits() || !column.Type.ExceedsDoubleDigits() || slices.ContainsFunc(others, isInconvertible) {
 		return operands
 	}
 	return mapOperands(operands, func(operand *Expr) *Expr {

@@ -84,6 +84,8 @@ type Expr struct {
 	isExternal, hasExternal bool
 	// isLocalClock marks NOW() and its synonyms.
 	isLocalClock bool
+	// isColumnCall marks a node of NewColumnCall.
+	isColumnCall bool
 	nodeCount    int
 }
 

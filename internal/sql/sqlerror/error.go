@@ -55,6 +55,7 @@ const (
 	CodeAggregateWithoutGroupBy    Code = 1140
 	CodeUnknownGrant               Code = 1141
 	CodeTableAccessDenied          Code = 1142
+	CodeUnreadableValue            Code = 1143
 	CodeUnknownTable               Code = 1146
 	CodePacketTooLarge             Code = 1153
 	CodeBlobKeyWithoutLength       Code = 1170
@@ -190,6 +191,7 @@ var sqlStates = map[Code]string{
 	CodeValueCountMismatch:        "21S01",
 	CodeUnknownGrant:              "42000",
 	CodeTableAccessDenied:         "42000",
+	CodeUnreadableValue:           "42000",
 	CodeUnknownTable:              "42S02",
 	CodePacketTooLarge:            "08S01",
 	CodeBlobKeyWithoutLength:      "42000",

@@ -9,6 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/internal/txn/keyring"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -26,6 +27,7 @@ func (source readOnlyNode) Ledger() *ledger.Store { return source.ledger }
 func (readOnlyNode) Party() proof.PartyID                              { return 0 }
 func (readOnlyNode) BeginRead(context.Context) (isStale bool)          { return false }
 func (readOnlyNode) Scheduler() txn.Scheduler                          { return nil }
+func (readOnlyNode) Keyring() *keyring.Keyring                         { return nil }
 func (readOnlyNode) ListAlarms() []alarmstore.Alarm                    { return nil }
 func (readOnlyNode) ListContendedKeys() []engine.ContendedKey          { return nil }
 func (readOnlyNode) GetCountersignedHeight(proof.PartyID) proof.Height { return 0 }
