@@ -175,7 +175,7 @@ func (submission *Submission) Append(buffer []byte) []byte {
 // CheckLimits checks the size and the transaction count.
 func (submission *Submission) CheckLimits(limits Limits) error {
 	if submission.CountBytes() > limits.MaxSubmissionBytes || len(submission.Transactions) > limits.MaxSubmissionTransactions {
-		return NewInvalidError("submission has %d bytes and %d transactions, the maxima are %d and %d",
+		return NewInvalidError("submission has %d bytes and %d transactions, max_submission_bytes=%d and max_submission_transactions=%d",
 			submission.CountBytes(), len(submission.Transactions), limits.MaxSubmissionBytes, limits.MaxSubmissionTransactions)
 	}
 	return nil

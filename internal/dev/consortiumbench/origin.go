@@ -64,7 +64,7 @@ func (o *origin) run(ctx context.Context) error {
 			submission := o.tracker.TakeSubmission(time.Now(), membership.Limits)
 			submission.SignedTime = proof.NewTimestamp(time.Now())
 			submission.Sign(membership, o.PrivateKey)
-			_ = o.log.Submit(submission.Sequence, submission.Encoded) // A lost submission only lowers the load.
+			_ = o.log.Submit(submission.Sequence, submission.EncodeWithContents()) // A lost submission only lowers the load.
 			time.AfterFunc(assumedLatency, func() { acceptedSequences <- submission.Sequence })
 		}
 	}

@@ -24,7 +24,7 @@ const (
 
 // GetWeight returns the size of submission in the unit of all rates and costs, which is about one byte.
 func GetWeight(submission *proof.Submission) int {
-	return max(len(submission.Encoded), minTransactionWeight*len(submission.Transactions))
+	return max(submission.CountBytes(), minTransactionWeight*len(submission.Transactions))
 }
 
 // Report is a party node's measurement of its own replay.

@@ -47,7 +47,7 @@ func (early *earlyBatches) addBatch(height proof.Height, encoded []byte) (batch 
 			return existing, false
 		}
 		copied := bytes.Clone(encoded)
-		batch = &earlyBatch{height, copied, sync.OnceValues(func() (*proof.Batch, error) { return proof.DecodeBatch(copied) })}
+		batch = &earlyBatch{height, copied, sync.OnceValues(func() (*proof.Batch, error) { return proof.DecodeBatchWithContents(copied) })}
 		if slot.CompareAndSwap(existing, batch) {
 			return batch, true
 		}
@@ -72,7 +72,7 @@ func (subscriber *Subscriber) decodeReceivedBatch(encoded []byte) (*proof.Batch,
 	case header.Height > 0 && header.Height <= ledgerHeight:
 		return &proof.Batch{Header: header}, nil
 	case header.Height > ledgerHeight+maxEarlyBatchCount || len(encoded) > maxEarlyBytes || config.Server == nil:
-		return proof.DecodeBatch(bytes.Clone(encoded))
+		return proof.DecodeBatchWithContents(bytes.Clone(encoded))
 	}
 	early, isNew := config.Server.early.addBatch(header.Height, encoded)
 	batch, err := early.decode()

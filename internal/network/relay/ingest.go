@@ -21,13 +21,13 @@ type pendingBatches struct {
 // addBatch first drops the batches that batch does not follow: it replaces early ones, or starts a new subscription.
 func (pending *pendingBatches) addBatch(batch *proof.Batch) error {
 	for last := len(pending.batches) - 1; last >= 0 && pending.batches[last].Header.Height+1 != batch.Header.Height; last-- {
-		pending.byteCount -= len(pending.batches[last].Encoded)
+		pending.byteCount -= len(pending.batches[last].EncodeWithContents())
 		pending.batches = pending.batches[:last]
 	}
 	if len(pending.batches) >= maxGroupBatches || pending.byteCount >= maxGroupBytes {
 		return fmt.Errorf("no commit frame after %d batches and %d bytes", len(pending.batches), pending.byteCount)
 	}
-	pending.batches, pending.byteCount = append(pending.batches, batch), pending.byteCount+len(batch.Encoded)
+	pending.batches, pending.byteCount = append(pending.batches, batch), pending.byteCount+len(batch.EncodeWithContents())
 	return nil
 }
 
@@ -37,7 +37,7 @@ func (pending *pendingBatches) takeGroup(commit []byte) (group []*proof.Batch) {
 	lastHeight := proof.Height(reader.ReadUvarint())
 	for _, batch := range pending.batches {
 		if batch.Header.Height <= lastHeight {
-			group, pending.byteCount = append(group, batch), pending.byteCount-len(batch.Encoded)
+			group, pending.byteCount = append(group, batch), pending.byteCount-len(batch.EncodeWithContents())
 		}
 	}
 	pending.batches = slices.Delete(pending.batches, 0, len(group))
@@ -103,6 +103,7 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte,
 
 	oldHistory := store.Membership()
 	err := store.AppendCommitted(batches, &checkpoint)
+	err = errors.Join(err, subscriber.storePayloads(batches[:store.Height()-height]))
 	if newHistory := store.Membership(); newHistory != oldHistory {
 		endpoint.SetPartyMembership(newHistory, subscriber.config.Self.Party)
 	}
@@ -113,6 +114,14 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte,
 		subscriber.recordCatchUp(&checkpoint, coverHashes, history)
 	}
 	subscriber.freshness.matchPending()
+	return err
+}
+
+// storePayloads follows the append to the ledger, so that replay does not wait for it.
+func (subscriber *Subscriber) storePayloads(batches []*proof.Batch) (err error) {
+	for index := 0; index < len(batches) && err == nil && subscriber.config.Payloads != nil; index++ {
+		err = subscriber.config.Payloads.AppendBatch(batches[index])
+	}
 	return err
 }
 

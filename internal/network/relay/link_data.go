@@ -121,7 +121,7 @@ func (receiver *dataReceiver) receiveRange(commit []byte) (err error) {
 	reply := fetcher.RangeReceived{Source: receiver.id, LastHeight: proof.Height(reader.ReadUvarint()), WireBytes: receiver.wireBytes}
 	checkpointHeight, group := proof.ReadLogHead(&reader).Height, receiver.takeGroup(commit)
 	for _, batch := range group.batches {
-		reply.DecodedBytes += len(batch.Encoded)
+		reply.DecodedBytes += len(batch.EncodeWithContents())
 	}
 	sources.update(func() {
 		conn := receiver.conn

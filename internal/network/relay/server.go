@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/relay/fetcher"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
@@ -23,6 +24,8 @@ type ServerConfig struct {
 	// Endpoint may be nil, in which case the caller passes connections to ServeConnection.
 	Endpoint *transport.Endpoint
 	Store    *ledger.Store
+	// Payloads, unless it is nil, supplies the payloads of older batches.
+	Payloads *payload.Store
 	Logger   *slog.Logger
 	Trace    *committrace.Trace
 	// IsLogNode selects compression, which saves bandwidth between sites. A party node saves CPU time instead.
@@ -38,6 +41,7 @@ type ServerConfig struct {
 type Server struct {
 	config    ServerConfig
 	store     *ledger.Store
+	payloads  atomic.Pointer[payload.Store]
 	logger    *slog.Logger
 	heartbeat atomic.Pointer[Confirmation]
 	// directHeartbeat is the newest one that has not come through a sibling. Only that can have the other siblings' nonces.
@@ -59,6 +63,7 @@ type Server struct {
 // NewServer returns a server that handles the relay service of config.Endpoint.
 func NewServer(config ServerConfig) *Server {
 	server := &Server{config: config, store: config.Store, logger: config.Logger}
+	server.SetPayloads(config.Payloads)
 	server.signing.rounds = make(chan *signingRound, 1)
 	if config.Endpoint != nil {
 		config.Endpoint.Handle(ServiceName, server.ServeConnection)
@@ -66,6 +71,17 @@ func NewServer(config ServerConfig) *Server {
 		config.Endpoint.Handle(successorServiceName, server.serveSuccessor)
 	}
 	return server
+}
+
+// SetPayloads is for a node that opens its payload store after it has begun to serve the ledger.
+func (server *Server) SetPayloads(payloads *payload.Store) { server.payloads.Store(payloads) }
+
+// readEncodedBatch returns a batch followed by the contents of its attachments, as far as the node has them.
+func (server *Server) readEncodedBatch(height proof.Height) ([]byte, error) {
+	if payloads := server.payloads.Load(); payloads != nil {
+		return payloads.ReadEncodedBatch(height)
+	}
+	return server.store.ReadEncodedBatch(height)
 }
 
 // requests are what a subscriber has asked for on one connection.

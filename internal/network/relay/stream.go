@@ -140,7 +140,7 @@ func (server *Server) sendRange(conn *transport.Conn, request rangeRequest) erro
 func (s *stream) bufferBatches(lastHeight proof.Height, maxDecodedBytes, maxWireBytes int) error {
 	var formatVersion uint32
 	for decodedBytes, wireBytes := 0, 0; s.committedHeight < lastHeight && decodedBytes < maxDecodedBytes && wireBytes < maxWireBytes; s.committedHeight++ {
-		encoded, err := s.store.ReadEncodedBatch(s.committedHeight + 1)
+		encoded, err := s.readEncodedBatch(s.committedHeight + 1)
 		if err != nil {
 			return err
 		}
@@ -214,7 +214,7 @@ func (server *Server) findEarlyBatch(height proof.Height) []byte {
 		return server.early.findEncoded(height)
 	}
 	// A new leader may just have removed the batch. Any other error recurs once it has a checkpoint.
-	encoded, _ := server.store.ReadEncodedBatch(height)
+	encoded, _ := server.readEncodedBatch(height)
 	return encoded
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/committrace"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -29,6 +30,8 @@ type SubscriberConfig struct {
 	Endpoint *transport.Endpoint
 	// Store must have no other appender.
 	Store *ledger.Store
+	// Payloads, unless it is nil, takes the payloads of the appended batches.
+	Payloads *payload.Store
 	// Server, if not nil, forwards heartbeats to the node's siblings.
 	Server *Server
 	Self   proof.Node

@@ -16,6 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
+	"github.com/vinterhall/vinterdb/internal/party/payloadsync"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/party/token"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
@@ -50,6 +51,7 @@ type Options struct {
 type Node struct {
 	Ledger       *ledger.Store
 	State        *state.Store
+	Payloads     *payloadsync.Keeper
 	Subscriber   *relay.Subscriber
 	ForkDetector *integrity.ForkDetector
 	Comparer     *integrity.Comparer
@@ -105,7 +107,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 		return nil, errors.Join(err, partyNode.Close(ctx))
 	}
 	partyNode.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
-		Endpoint: runtime.Endpoint, Store: store, Server: server, Self: runtime.Self, Logger: runtime.Logger, Trace: runtime.CommitTrace,
+		Endpoint: runtime.Endpoint, Store: store, Payloads: partyNode.Payloads.Store, Server: server, Self: runtime.Self, Logger: runtime.Logger, Trace: runtime.CommitTrace,
 		OnEvidence: partyNode.ForkDetector.ReportEvidence, IsOverloaded: partyNode.isOverloaded, OnEarlyBatch: partyNode.offerEarlyBatch,
 		CheckBranch: partyNode.ForkDetector.CheckBranch, WaitForSpace: runtime.Disk.WaitForSpace,
 	})
@@ -156,6 +158,9 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 	group.Go(func() error { return partyNode.watchAdminKey(ctx) })
 	group.Go(func() error {
 		return integrity.MaintainLedger(ctx, partyNode.runtime, partyNode.Ledger, partyNode.getMaxSealedBatchHeight)
+	})
+	group.Go(func() error {
+		return partyNode.Payloads.RunOnPartyNode(ctx, partyNode.State, func() bool { return partyNode.Subscriber.IsFresh(partyNode.Ledger.Height()) })
 	})
 	group.Go(func() error { return partyNode.Hashes.Run(ctx) })
 	group.Go(func() error { return partyNode.tokenGate.saveHeightWhenOpen(ctx) })
@@ -209,7 +214,7 @@ func (partyNode *Node) Close(ctx context.Context) error {
 	if cause := partyNode.corruption.Load(); cause != nil {
 		err = partyNode.recoverState(ctx, *cause)
 	}
-	err = errors.Join(err, gateErr, partyNode.Hashes.Close(), partyNode.Ledger.Close())
+	err = errors.Join(err, gateErr, partyNode.Hashes.Close(), partyNode.Payloads.Close(), partyNode.Ledger.Close())
 	if err == nil && partyNode.joinsLate.Load() {
 		return partyNode.discardCopiedHistory()
 	}

@@ -10,10 +10,12 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/internal/party/payloadsync"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
 	"github.com/vinterhall/vinterdb/internal/storage/hashindex"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -22,7 +24,7 @@ import (
 
 const hashIndexDirectoryName = "transaction-hashes"
 
-// openStores sets Ledger, ForkDetector, State and Hashes. The ledger is served first, because a fork recovery at another node may need it.
+// openStores sets Ledger, ForkDetector, State, Hashes and Payloads. The ledger is served first, because a fork recovery at another node may need it.
 func (partyNode *Node) openStores(ctx context.Context) (_ *relay.Server, err error) {
 	runtime := partyNode.runtime
 	if err := runtime.RemoveDataPath(RestoreDirectoryName); err != nil {
@@ -38,13 +40,17 @@ func (partyNode *Node) openStores(ctx context.Context) (_ *relay.Server, err err
 	server := relay.NewServer(relay.ServerConfig{Endpoint: runtime.Endpoint, Store: partyNode.Ledger, Logger: runtime.Logger, Trace: runtime.CommitTrace})
 	err = partyNode.openDerivedStores(ctx)
 	if err == nil {
+		server.SetPayloads(partyNode.Payloads.Store)
 		return server, nil
 	}
 	if closeErr := partyNode.Ledger.Close(); closeErr != nil || !errors.Is(err, integrity.ErrForkPruned) {
 		return nil, errors.Join(err, closeErr)
 	}
-	if err := runtime.RemoveDataPath(LedgerDirectoryName); err != nil {
-		return nil, err
+	// The next ledger starts above the fork, so it could not expose the payloads of the abandoned branch.
+	for _, name := range []string{payload.DirectoryName, LedgerDirectoryName} {
+		if err := runtime.RemoveDataPath(name); err != nil {
+			return nil, err
+		}
 	}
 	return nil, fmt.Errorf("%w: %w", node.ErrRestart, err)
 }
@@ -70,6 +76,9 @@ func (partyNode *Node) openDerivedStores(ctx context.Context) error {
 	})
 	if err != nil {
 		return errors.Join(err, partyNode.State.Close())
+	}
+	if partyNode.Payloads, err = payloadsync.Open(runtime, partyNode.Ledger); err != nil {
+		return errors.Join(err, partyNode.Hashes.Close(), partyNode.State.Close())
 	}
 	return nil
 }

@@ -158,10 +158,12 @@ func (server *ClientServer) handleFrame(session *clientSession, kind byte, paylo
 }
 
 func (server *ClientServer) handleSubmission(session *clientSession, requestID uint64, content []byte) error {
-	if limit := server.sequencer.GetLimits().MaxSubmissionBytes; len(content) > limit {
+	// The presence flag of a content does not count toward the limit, but its declaration of over 32 bytes does.
+	const maxFlagShare = 32
+	if limit := server.sequencer.GetLimits().MaxSubmissionBytes; len(content) > limit+limit/maxFlagShare {
 		return fmt.Errorf("the submission has %d bytes, max_submission_bytes=%d", len(content), limit)
 	}
-	submission, err := proof.DecodeSubmission(content)
+	submission, err := proof.DecodeSubmissionWithContents(content)
 	if err == nil {
 		server.sequencer.Submit(session, requestID, submission)
 	}

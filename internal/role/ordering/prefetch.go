@@ -24,9 +24,10 @@ const (
 	substituteRetryDelay = time.Second
 )
 
-// sealedLedger is the part of *ledger.Store that a batchPrefetcher uses.
+// sealedLedger is the part of payloadLog that a batchPrefetcher uses.
 type sealedLedger interface {
 	consensus.BatchReader
+	AttachContents(encoded []byte) []byte
 	IsSealed(height proof.Height) bool
 	ReadBatch(height proof.Height) (*proof.Batch, error)
 }
@@ -103,7 +104,7 @@ func (prefetcher *batchPrefetcher) loadBatches(ctx context.Context, height proof
 			if err != nil {
 				return
 			}
-			encoded = batch.Encoded
+			encoded = prefetcher.store.AttachContents(batch.Encoded)
 			prefetcher.batches.Put(height, encoded)
 		}
 		byteCount += len(encoded)

@@ -26,6 +26,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
+	"github.com/vinterhall/vinterdb/internal/party/payloadsync"
 	"github.com/vinterhall/vinterdb/internal/role/ordering/consensus"
 	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
@@ -35,8 +36,11 @@ import (
 // logNode implements consensus.Environment. The goroutine that receives an input runs the state
 // machine itself, under mutex, which saves a handoff at each step of a commit.
 type logNode struct {
-	runtime   *node.Runtime
-	store     *ledger.Store
+	runtime  *node.Runtime
+	store    *ledger.Store
+	payloads *payloadsync.Keeper
+	// log takes the writes to store and payloads.
+	log       payloadLog
 	relay     *relay.Server
 	marks     *markStore
 	startTime time.Time
@@ -78,15 +82,24 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 			err = closeErr
 		}
 	}()
+	payloads, err := payloadsync.Open(runtime, store)
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, payloads.Close()) }()
+	log := payloadLog{store, payloads.Store, runtime.Now}
+	if err := log.removeIncompleteTail(); err != nil {
+		return err
+	}
 	marks := openMarkStore(runtime.Config.Machine.VolatileFS, memoryBackedRoot, runtime.InitialMembership.NetworkID, runtime.Self.ID, runtime.Logger)
 	defer marks.close()
 	service := &logNode{
-		runtime: runtime, store: store, marks: marks, startTime: time.Now(),
-		stages: tracedLog{Log: store, trace: runtime.CommitTrace, uploadLinks: map[proof.NodeID]*committrace.Link{}},
+		runtime: runtime, store: store, payloads: payloads, log: log, marks: marks, startTime: time.Now(),
+		stages: tracedLog{Log: log, trace: runtime.CommitTrace, uploadLinks: map[proof.NodeID]*committrace.Link{}},
 		timer:  time.NewTimer(0), syncRequests: make(chan syncRequest, 1), failures: make(chan error, 1),
 	}
 	service.relay = relay.NewServer(relay.ServerConfig{
-		Endpoint: runtime.Endpoint, Store: store, Logger: runtime.Logger, Trace: runtime.CommitTrace, IsLogNode: true,
+		Endpoint: runtime.Endpoint, Store: store, Payloads: payloads.Store, Logger: runtime.Logger, Trace: runtime.CommitTrace, IsLogNode: true,
 		SigningKeys: map[proof.NodeID]ed25519.PrivateKey{runtime.Self.ID: runtime.PrivateKey}, GetLeader: service.getLeader,
 	})
 	if err = service.serve(ctx); errors.Is(err, consensus.ErrInconsistent) {
@@ -110,7 +123,7 @@ func (service *logNode) serve(ctx context.Context) error {
 		service.mutex.Unlock()
 		service.links.group.Wait()
 	}()
-	prefetcher := newBatchPrefetcher(service.store, func(ctx context.Context, height proof.Height) error {
+	prefetcher := newBatchPrefetcher(service.log, func(ctx context.Context, height proof.Height) error {
 		return integrity.FetchSubstitutes(ctx, service.runtime, service.store, height)
 	})
 	if err := service.startCore(prefetcher); err != nil {
@@ -129,6 +142,7 @@ func (service *logNode) serve(ctx context.Context) error {
 	group.Go(func() error { return service.runAgreement(workContext) })
 	group.Go(func() error { return service.runSuccessorSurveys(workContext) })
 	group.Go(func() error { return service.runSyncs(workContext) })
+	group.Go(func() error { return service.payloads.RunOnLogNode(workContext) })
 	group.Go(func() error { return prefetcher.run(workContext) })
 	group.Go(func() error {
 		return integrity.MaintainLedger(workContext, service.runtime, service.store, service.getMaxSealedHeight)

@@ -53,7 +53,7 @@ func TestRefusesInvalidSubmissions(t *testing.T) {
 		"malformed":                     valid[:len(valid)-1],
 		"unsupported format version":    append([]byte{proof.FormatVersion + 1}, valid[1:]...),
 		"max_submission_bytes":          party.signSubmission(1, limits.MaxSubmissionBytes).Encoded,
-		"the maxima are":                party.signSubmission(limits.MaxSubmissionTransactions+1, 0).Encoded,
+		"max_submission_transactions":   party.signSubmission(limits.MaxSubmissionTransactions+1, 0).Encoded,
 	} {
 		require.NoError(t, party.client.Submit(7, encoded))
 		require.Eventually(t, func() bool { return len(party.rejections) > 0 }, clustertest.Timeout, time.Millisecond, expected)

@@ -22,5 +22,5 @@ func (sequencer slotSequencer) Submit(client consensus.Client, requestID uint64,
 
 // holdSubmission is separate so that only held submissions escape to the heap.
 func (sequencer slotSequencer) holdSubmission(client consensus.Client, requestID uint64, submission proof.Submission) {
-	sequencer.slots.HoldUntilSlot(client.Peer().Party, len(submission.Encoded), func() { sequencer.logNode.Submit(client, requestID, submission) })
+	sequencer.slots.HoldUntilSlot(client.Peer().Party, submission.CountBytes(), func() { sequencer.logNode.Submit(client, requestID, submission) })
 }

@@ -106,7 +106,7 @@ func (service *logNode) runSyncs(ctx context.Context) error {
 			// for another thread to wake while this one blocks in the kernel.
 			runtime.Gosched()
 			start := time.Now()
-			if err := service.store.Sync(); err != nil {
+			if err := service.log.Sync(); err != nil {
 				return err
 			}
 			service.syncDuration.Observe(time.Since(start).Seconds())

@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/party/contention"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 )
 
 const (
@@ -64,8 +65,8 @@ func (r *replica) orderTransaction(ctx context.Context, request txn.CommitReques
 	if size, limit := len(request.Body)+proof.CountAttachmentBytes(request.Attachments), current.membership.Limits.MaxTransactionBytes; size > limit {
 		return txn.CommitResult{}, fmt.Errorf("%w: %d bytes, the limit is %d", txn.ErrTransactionTooLarge, size, limit)
 	}
-	if len(request.Attachments) > 0 {
-		return txn.CommitResult{}, errors.New("this build does not carry attachments to the log")
+	if len(request.Attachments) > 0 && !current.membership.Rules().HasAttachments() {
+		return txn.CommitResult{}, fmt.Errorf("attachments: %w", format.ErrInactive)
 	}
 	sender := r.submitter
 	if scheduled.UsesSlot {

@@ -193,7 +193,7 @@ func (s *submitter) sendIfDue() (time.Duration, bool) {
 
 		submission.SignedTime = proof.NewTimestamp(s.runtime.Now())
 		submission.Sign(membership, s.runtime.PrivateKey)
-		if s.log.Submit(submission.Sequence, submission.Encoded) != nil {
+		if s.log.Submit(submission.Sequence, submission.EncodeWithContents()) != nil {
 			s.observeLoss()
 		}
 	}

@@ -145,6 +145,17 @@ func (signer *countersigner) waitForHeight(ctx context.Context, source heightSou
 	return source.WaitForHeight(ctx, height)
 }
 
+// waitForPayloads precedes a signature, because a quorum's signatures let the log delete the payloads.
+func (signer *countersigner) waitForPayloads(ctx context.Context, height proof.Height) error {
+	if signer.payloads.IsComplete(height) {
+		return nil
+	}
+	if err := signer.publishSignatures(); err != nil {
+		return err
+	}
+	return signer.payloads.WaitUntilComplete(ctx, height)
+}
+
 // deriveStatement returns the statement of an interval, without KeyIndexRoot, once it is replayed.
 func (signer *countersigner) deriveStatement(ctx context.Context, firstHeight, lastHeight proof.Height) (proof.Statement, error) {
 	for _, source := range []heightSource{signer.ledger, signer.state} {
@@ -165,6 +176,11 @@ func (signer *countersigner) processInterval(ctx context.Context, firstHeight, l
 	statement, err := signer.deriveStatement(ctx, firstHeight, lastHeight)
 	if err != nil {
 		return err
+	}
+	if lastHeight > signer.signatures.getNewest().LastHeight {
+		if err := signer.waitForPayloads(ctx, lastHeight); err != nil {
+			return err
+		}
 	}
 	statement.KeyIndexRoot, err = signer.keyIndex.Advance(ctx, lastHeight, signer.ledger.Membership().At(lastHeight).Rules())
 	switch {
@@ -202,10 +218,10 @@ func (signer *countersigner) signStatement(statement proof.Statement) error {
 	return signer.signatures.appendEntry(statement.Sign(membership.GetSigningID(), id, key))
 }
 
-// publishSignatures syncs the ledger first, so the node can always show the log that it signed.
+// publishSignatures syncs the ledger and the payloads first, so the node can always show what it signed.
 func (signer *countersigner) publishSignatures() error {
 	if signer.signatures.countUnsynced() > 0 {
-		for _, step := range []func() error{signer.ledger.Sync, signer.signatures.syncEntries, signer.onPublish} {
+		for _, step := range []func() error{signer.ledger.Sync, signer.payloads.Sync, signer.signatures.syncEntries, signer.onPublish} {
 			if err := step(); err != nil {
 				return err
 			}

@@ -22,6 +22,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/role/verifier/console"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -41,6 +42,7 @@ type environment struct {
 	runtime      *node.Runtime
 	ledger       *ledger.Store
 	state        *state.Store
+	payloads     *payload.Store
 	forkDetector *integrity.ForkDetector
 	signatures   *signatureLog
 	submitter    *submitter
@@ -99,7 +101,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 	defer func() { err = errors.Join(err, keyIndex.Close()) }()
 
 	submitter := newSubmitter(runtime)
-	shared := &environment{runtime, source.Ledger, source.State, source.ForkDetector, signatures, submitter}
+	shared := &environment{runtime, source.Ledger, source.State, source.Payloads.Store, source.ForkDetector, signatures, submitter}
 	earlierStatements := new(statementHistory)
 	onQuorum := func(statement proof.QuorumStatement) {
 		keyIndex.SetQuorumStatement(statement)

@@ -28,7 +28,7 @@ func (cache *batchCache) addBatch(batch *proof.Batch) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	cache.entries = append(cache.entries, cacheEntry{batch.Header, batch})
-	cache.byteCount += int64(len(batch.Encoded))
+	cache.byteCount += int64(len(batch.EncodeWithContents()))
 	for cache.byteCount > cache.maxBytes && cache.evictedCount < len(cache.entries)-1 {
 		cache.evictBatch(cache.evictedCount)
 		cache.evictedCount++
@@ -41,7 +41,7 @@ func (cache *batchCache) addBatch(batch *proof.Batch) {
 
 func (cache *batchCache) evictBatch(index int) {
 	if entry := &cache.entries[index]; entry.batch != nil {
-		cache.byteCount -= int64(len(entry.batch.Encoded))
+		cache.byteCount -= int64(len(entry.batch.EncodeWithContents()))
 		entry.batch = nil
 	}
 }

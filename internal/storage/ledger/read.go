@@ -29,6 +29,15 @@ func (store *Store) ReadBatch(height proof.Height) (*proof.Batch, error) {
 	return store.readStoredBatch(height)
 }
 
+// FindCachedBatch returns the batch at height as it was appended, with the contents of its attachments, or nil if it is no longer in memory.
+func (store *Store) FindCachedBatch(height proof.Height) *proof.Batch {
+	if height > store.Height() {
+		return nil
+	}
+	entry, _ := store.cache.findEntry(height)
+	return entry.batch
+}
+
 // ReadEncodedBatch returns the encoding of the batch at height without hashing its transactions.
 func (store *Store) ReadEncodedBatch(height proof.Height) ([]byte, error) {
 	if err := checkHeight(height, store.Height()); err != nil {

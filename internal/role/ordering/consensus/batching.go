@@ -211,7 +211,7 @@ func (node *Node) takeSubmissions() []proof.Submission {
 func (node *Node) proposeBatch(submissions []proof.Submission, change *proof.ConfigChange) {
 	batch := node.buildBatch(submissions, change)
 	node.stagedBatches = []*proof.Batch{batch}
-	stopOnError(node.raft.Propose(batch.Encoded))
+	stopOnError(node.raft.Propose(batch.EncodeWithContents()))
 	node.processRaftOutput()
 }
 
@@ -223,8 +223,8 @@ func (node *Node) buildBatch(submissions []proof.Submission, change *proof.Confi
 	if len(leadership.uncheckpointed) == 0 {
 		leadership.progressDeadline = node.now + checkpointTimeout
 	}
-	leadership.uncheckpointed = append(leadership.uncheckpointed, uncheckpointedBatch{height: batch.Header.Height, size: len(batch.Encoded), appendTime: node.now})
-	leadership.uncheckpointedBytes += len(batch.Encoded)
+	leadership.uncheckpointed = append(leadership.uncheckpointed, uncheckpointedBatch{height: batch.Header.Height, size: batch.CountBytes(), appendTime: node.now})
+	leadership.uncheckpointedBytes += batch.CountBytes()
 	leadership.pacer.recordBatch(node.now, batch, membership.Limits)
 	return batch
 }

@@ -30,6 +30,7 @@ type Log interface {
 // BatchReader reads the batches of a Log.
 type BatchReader interface {
 	ReadHeader(height proof.Height) (proof.Header, error)
+	// ReadEncodedBatch may append the contents of attachments, as proof.Batch.EncodeWithContents does.
 	ReadEncodedBatch(height proof.Height) ([]byte, error)
 }
 

@@ -74,7 +74,7 @@ func ReadEntryID(reader *canon.Reader) EntryID {
 	return EntryID{reader.ReadUvarint(), proof.Height(reader.ReadUvarint())}
 }
 
-// batchList ends a message: a count, the size of each batch, and the batches.
+// batchList ends a message: a count, the size of each batch, and the batches with the contents of their attachments.
 type batchList struct {
 	encodedBatches [][]byte
 	// batches is set only in a decoded message.
@@ -106,7 +106,7 @@ func (list *batchList) read(reader *canon.Reader) error {
 		sizes[index] = reader.ReadCount(1)
 	}
 	for _, size := range sizes {
-		batch, err := proof.DecodeBatch(reader.ReadRaw(size))
+		batch, err := proof.DecodeBatchWithContents(reader.ReadRaw(size))
 		if errors.Is(err, proof.ErrUnsupportedVersion) && len(list.batches) > 0 {
 			// A prefix is a valid message, and takes an outdated node to the height at which it must stop.
 			reader.ReadRaw(reader.Remaining())
@@ -114,7 +114,7 @@ func (list *batchList) read(reader *canon.Reader) error {
 		} else if err != nil {
 			return err
 		}
-		list.encodedBatches = append(list.encodedBatches, batch.Encoded)
+		list.encodedBatches = append(list.encodedBatches, batch.EncodeWithContents())
 		list.batches = append(list.batches, batch)
 	}
 	return nil

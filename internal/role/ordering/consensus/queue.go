@@ -36,7 +36,7 @@ type queuedSubmission struct {
 }
 
 func (queued *queuedSubmission) getCost() uint64 {
-	return uint64(costPerSubmission + costPerTransaction*len(queued.submission.Transactions) + len(queued.submission.Encoded))
+	return uint64(costPerSubmission + costPerTransaction*len(queued.submission.Transactions) + queued.submission.CountBytes())
 }
 
 // fairQueue is a start-time fair queue: parties with a backlog get equal shares by cost, and each

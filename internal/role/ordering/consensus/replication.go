@@ -209,7 +209,7 @@ func (message *RaftMessage) deliver(node *Node, sender proof.NodeID) {
 		RejectHint: &message.RejectHint, Reject: &message.Reject, Context: message.Context,
 	}
 	for _, batch := range message.batches {
-		unwrapped.Entries = append(unwrapped.Entries, newRaftEntry(batch.Header, batch.Encoded))
+		unwrapped.Entries = append(unwrapped.Entries, newRaftEntry(batch.Header, batch.EncodeWithContents()))
 	}
 	node.stagedBatches = message.batches
 	node.stepRaft(unwrapped, message.signatures)
@@ -231,6 +231,12 @@ func (node *Node) validateAppend(message *RaftMessage) error {
 	last := &message.batches[len(message.batches)-1].Header
 	if last.Term > message.Term {
 		return fmt.Errorf("batch at height=%d has term=%d, above the leader's term=%d", last.Height, last.Term, message.Term)
+	}
+	for _, batch := range message.batches {
+		// The leader may have deleted or lost the payloads of a batch that a majority has already stored.
+		if header := &batch.Header; header.Term == message.Term && header.Height > proof.Height(message.Commit) && !batch.HasAllPayloads() {
+			return fmt.Errorf("the uncommitted batch at height=%d lacks the content of a payload", header.Height)
+		}
 	}
 	if err := node.validateReplacement(message); err != nil {
 		return err

@@ -24,15 +24,34 @@ func OpenStore(t testing.TB, genesis *proof.Genesis) *ledger.Store {
 // BuildBatch returns the batch that follows the last one of store by one millisecond, with one
 // transaction for each of bodies.
 func BuildBatch(store *ledger.Store, change *proof.ConfigChange, bodies ...[]byte) *proof.Batch {
+	transactions := make([]proof.Transaction, len(bodies))
+	for index, body := range bodies {
+		transactions[index].Body = body
+	}
+	return buildBatch(store, change, transactions)
+}
+
+// BuildBatchWithPayloads is BuildBatch with one transaction for each list of contents.
+func BuildBatchWithPayloads(store *ledger.Store, contentLists ...[][]byte) *proof.Batch {
+	transactions := make([]proof.Transaction, len(contentLists))
+	for index, contents := range contentLists {
+		for _, content := range contents {
+			transactions[index].Attachments = append(transactions[index].Attachments, proof.NewAttachment(proof.AttachmentPayload, content))
+		}
+	}
+	return buildBatch(store, nil, transactions)
+}
+
+func buildBatch(store *ledger.Store, change *proof.ConfigChange, transactions []proof.Transaction) *proof.Batch {
 	membership, previous := store.Membership().Latest(), store.LastHeader()
 	timestamp := previous.Timestamp.Add(time.Millisecond)
 	var submissions []proof.Submission
-	if len(bodies) > 0 {
+	if len(transactions) > 0 {
 		origin := membership.Parties[0].Nodes[0]
 		submission := proof.Submission{Node: origin.ID, Incarnation: 1, Sequence: uint64(previous.Height), SignedTime: timestamp}
-		for _, body := range bodies {
-			submission.Transactions = append(submission.Transactions,
-				proof.Transaction{Party: origin.Party, User: "test", Expiry: timestamp.Add(time.Minute), Body: body})
+		for _, transaction := range transactions {
+			transaction.Party, transaction.User, transaction.Expiry = origin.Party, "test", timestamp.Add(time.Minute)
+			submission.Transactions = append(submission.Transactions, transaction)
 		}
 		submission.Sign(membership, prooftest.DeriveKey(origin.Name))
 		submissions = append(submissions, submission)

@@ -1,0 +1,207 @@
+// Package payloadsync keeps a node's payload store complete: it serves payloads to peers, fetches missing ones, and scrubs, archives
+// and expires the stored ones. docs/internals/attachments.md has the protocol.
+package payloadsync
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/integrity"
+	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	// stepInterval collects the batches of a busy ledger into one step.
+	stepInterval = 100 * time.Millisecond
+	// saveInterval bounds the batches that a restart reads again.
+	saveInterval = 5 * time.Second
+	// readTimeout is how long a read of a payload that is not local waits for peers.
+	readTimeout    = 3 * time.Second
+	readRetryDelay = 100 * time.Millisecond
+)
+
+// Keeper owns the payload store of a node of any role.
+type Keeper struct {
+	*payload.Store
+	runtime *node.Runtime
+	ledger  *ledger.Store
+	client  client
+	// state and isFresh are nil on a log node.
+	state   *state.Store
+	isFresh func() bool
+	// copiedHeight is the last height that was copied from a sibling, which had applied the outcomes.
+	copiedHeight proof.Height
+
+	fetchRequests chan struct{}
+	damageReports chan proof.Position
+	repairedCount atomic.Uint64
+}
+
+// Open opens the store, after any recovery has rewound source, and serves it to peers.
+func Open(runtime *node.Runtime, source *ledger.Store) (*Keeper, error) {
+	store, err := payload.Open(payload.Options{
+		FS: runtime.FS, Directory: runtime.GetDataPath(payload.DirectoryName), Ledger: source, Archive: runtime.Archive,
+		IsLogNode: runtime.Self.Role == proof.RoleLog, AbandonedDirectory: runtime.GetDataPath(integrity.BranchDirectoryName),
+	})
+	if err != nil {
+		return nil, err
+	}
+	keeper := &Keeper{
+		Store: store, runtime: runtime, ledger: source, client: client{endpoint: runtime.Endpoint, self: runtime.Self},
+		fetchRequests: make(chan struct{}, 1), damageReports: make(chan proof.Position, 1),
+	}
+	runtime.Endpoint.Handle(Service, NewHandler(func(request []byte) ([]byte, error) { return Answer(request, store.Read) }))
+	runtime.Endpoint.Handle(recordService, keeper.serveRecords)
+	runtime.RegisterCounter("payload_bytes_total", "Bytes of the payloads that the received batches declare.", store.CountAppendedBytes)
+	runtime.RegisterCounter("payload_fetched_bytes_total", "Bytes of payloads that this node has fetched apart from their batches.", keeper.client.fetchedBytes.Load)
+	runtime.RegisterCounter("payload_repairs_total", "Damaged segments of payloads that this node has repaired.", keeper.repairedCount.Load)
+	runtime.RegisterGauge("payloads_missing", "Payloads that this node has yet to fetch.", func() float64 { return float64(store.CountMissing()) })
+	runtime.RegisterGauge("payload_backlog_batches", "Batches of the ledger that the payload store has not reached.", func() float64 {
+		return max(0, float64(source.Height())-float64(store.Height()))
+	})
+	return keeper, nil
+}
+
+// Close closes the store. The ledger must still be open.
+func (keeper *Keeper) Close() error {
+	keeper.client.close()
+	return keeper.Store.Close()
+}
+
+// RunOnPartyNode maintains the store until ctx ends or it fails. isFresh reports whether the log's heartbeats confirm the ledger.
+func (keeper *Keeper) RunOnPartyNode(ctx context.Context, results *state.Store, isFresh func() bool) error {
+	keeper.state, keeper.isFresh = results, isFresh
+	return keeper.run(ctx, keeper.scrubPeriodically, keeper.archivePeriodically)
+}
+
+// RunOnLogNode maintains the store until ctx ends or it fails.
+func (keeper *Keeper) RunOnLogNode(ctx context.Context) error {
+	return keeper.run(ctx, keeper.expirePeriodically)
+}
+
+func (keeper *Keeper) run(ctx context.Context, tasks ...func(context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, task := range append(tasks, keeper.advancePeriodically, keeper.fetchMissingPayloads) {
+		group.Go(func() error { return task(ctx) })
+	}
+	group.Go(func() error {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-keeper.Failed():
+			return keeper.Err()
+		}
+	})
+	return group.Wait()
+}
+
+// advancePeriodically does the work that each batch causes apart from the commit path. It sleeps while the ledger is idle.
+func (keeper *Keeper) advancePeriodically(ctx context.Context) error {
+	for saveTime, isFailing := time.Now(), false; ; {
+		changed, startHeight := keeper.Changed(), keeper.Height()
+		ledgerChanged := keeper.ledger.Changed()
+		isBehind, err := keeper.advance(ctx)
+		if err != nil && !isFailing && ctx.Err() == nil {
+			keeper.runtime.Logger.Warn("the payload store waits", "height", keeper.Height(), "error", err)
+		}
+		isFailing = err != nil
+		if keeper.CountMissing() > 0 {
+			sendIfEmpty(keeper.fetchRequests, struct{}{})
+		}
+		if time.Since(saveTime) >= saveInterval || keeper.CanFinishSegment() {
+			if err := keeper.SaveProgress(); err != nil {
+				return err
+			}
+			saveTime = time.Now()
+		}
+		if isBehind && err == nil && keeper.Height() > startHeight && ctx.Err() == nil {
+			continue
+		}
+		var retry <-chan time.Time
+		if isBehind || isFailing || keeper.CheckedHeight() < keeper.Height() {
+			retry = time.After(stepInterval)
+		} else if keeper.SavedHeight() < keeper.Height() {
+			retry = time.After(saveInterval)
+		}
+		select {
+		case <-changed:
+		case <-ledgerChanged:
+		case <-retry:
+		case <-ctx.Done():
+		}
+		if err := notify.Sleep(ctx, stepInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// advance appends a bounded part of what the store lacks of the ledger, and discards the payloads of aborted transactions.
+func (keeper *Keeper) advance(ctx context.Context) (isBehind bool, _ error) {
+	if keeper.state == nil { // A log node knows no outcomes.
+		return false, keeper.DiscardAborted(keeper.ledger.CommittedHeight(), nil)
+	}
+	ledgerHeight := keeper.ledger.Height()
+	followErr := keeper.followLedger(ctx, ledgerHeight)
+	err := keeper.DiscardAborted(max(keeper.state.Height(), keeper.copiedHeight), func(height proof.Height) ([]proof.Outcome, error) {
+		if height <= keeper.copiedHeight {
+			return nil, nil
+		}
+		return keeper.readOutcomes(ctx, height)
+	})
+	return keeper.Height() < ledgerHeight, errors.Join(followErr, err)
+}
+
+func (keeper *Keeper) readOutcomes(ctx context.Context, height proof.Height) ([]proof.Outcome, error) {
+	result, err := keeper.state.ReadResult(height)
+	return result.Outcomes, cmp.Or(err, ctx.Err())
+}
+
+func sendIfEmpty[T any](channel chan<- T, value T) {
+	select {
+	case channel <- value:
+	default:
+	}
+}
+
+// ReadPayload implements payload.Reader.
+func (keeper *Keeper) ReadPayload(ctx context.Context, reference payload.Reference, buffer []byte) ([]byte, error) {
+	content, state := keeper.Read(reference, buffer)
+	if state == payload.StatePresent {
+		return content, nil
+	}
+	return keeper.readFromPeers(ctx, reference, buffer, state)
+}
+
+func (keeper *Keeper) readFromPeers(ctx context.Context, reference payload.Reference, buffer []byte, state payload.State) ([]byte, error) {
+	if state == payload.StateDamaged {
+		sendIfEmpty(keeper.damageReports, reference.Position)
+	}
+	fetchContext, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	for {
+		if fetched := keeper.client.fetchPayloads(fetchContext, []payload.Reference{reference}).payloads[0]; fetched.State == payload.StatePresent {
+			return append(buffer, fetched.Content...), nil
+		}
+		if state == payload.StateLost && ctx.Err() == nil {
+			return nil, fmt.Errorf("%s: %w", reference, payload.ErrLost)
+		}
+		if notify.Sleep(fetchContext, readRetryDelay) != nil {
+			return nil, cmp.Or(ctx.Err(), fmt.Errorf("%s: %w", reference, payload.ErrUnavailable))
+		}
+		var content []byte
+		if content, state = keeper.Read(reference, buffer); state == payload.StatePresent {
+			return content, nil
+		}
+	}
+}

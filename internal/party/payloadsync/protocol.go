@@ -1,0 +1,111 @@
+package payloadsync
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/merkle"
+)
+
+// Service is open to every member. A request is the result of EncodeRequest, and its reply that of Answer.
+const Service = "payloads/1"
+
+const (
+	frameRequest, frameReply byte = 1, 2
+
+	// A request names at most maxRequestCount payloads, of at most maxRequestBytes unless it has only one.
+	maxRequestCount, maxRequestBytes = 4096, 2 << 20
+	// MaxEncodedRequestBytes bounds the result of EncodeRequest.
+	MaxEncodedRequestBytes = 64 * maxRequestCount
+	idleTimeout            = time.Minute
+)
+
+// CountRequestable returns the length of the longest prefix of references that fits in one request.
+func CountRequestable(references []payload.Reference) int {
+	byteCount := 0
+	for index, reference := range references {
+		if byteCount += int(reference.Length); index == maxRequestCount || index > 0 && byteCount > maxRequestBytes {
+			return index
+		}
+	}
+	return len(references)
+}
+
+// EncodeRequest returns a request for references, which must fit in one.
+func EncodeRequest(references []payload.Reference) []byte {
+	request := canon.AppendCount(nil, len(references))
+	for _, reference := range references {
+		request = canon.AppendUvarint(canon.AppendUvarint(request, reference.Position), reference.Index)
+		request = append(canon.AppendUvarint(request, reference.Length), reference.Hash[:]...)
+	}
+	return request
+}
+
+// DecodeRequest is the inverse of EncodeRequest.
+func DecodeRequest(request []byte) ([]payload.Reference, error) {
+	reader := canon.NewReader(request)
+	references := make([]payload.Reference, min(reader.ReadCount(3+merkle.HashSize), maxRequestCount))
+	for index := range references {
+		references[index] = payload.Reference{
+			Position: proof.Position(reader.ReadUvarint()), Index: reader.ReadUvarint32(), Length: reader.ReadUvarint32(), Hash: proof.ReadHash(&reader),
+		}
+	}
+	if CountRequestable(references) < len(references) {
+		reader.Failf("%d payloads exceed %d bytes", len(references), maxRequestBytes)
+	}
+	return references, reader.Finish()
+}
+
+// Answer returns the reply to a request: for each payload a payload.State, and then the content if that is payload.StatePresent.
+// read is as payload.Store.Read.
+func Answer(request []byte, read func(payload.Reference, []byte) ([]byte, payload.State)) (reply []byte, _ error) {
+	references, err := DecodeRequest(request)
+	if err != nil {
+		return nil, fmt.Errorf("request for payloads: %w", err)
+	}
+	for _, reference := range references {
+		stateOffset, state := len(reply), payload.StateMissing
+		reply, state = read(reference, append(reply, byte(state)))
+		reply[stateOffset] = byte(state)
+	}
+	return reply, nil
+}
+
+// DecodeReply is the inverse of Answer. It checks each content against its reference.
+func DecodeReply(reply []byte, references []payload.Reference) ([]payload.Payload, error) {
+	reader, payloads := canon.NewReader(reply), make([]payload.Payload, len(references))
+	for index, reference := range references {
+		payloads[index] = payload.Payload{Reference: reference, State: payload.State(reader.ReadUint8())}
+		if payloads[index].State != payload.StatePresent {
+			continue
+		}
+		if payloads[index].Content = reader.ReadRaw(int(reference.Length)); !reference.Matches(payloads[index].Content) {
+			reader.Failf("the content of the %s does not match its hash", reference)
+		}
+	}
+	return payloads, reader.Finish()
+}
+
+// NewHandler returns the handler of Service. answer maps a request to its reply.
+func NewHandler(answer func(request []byte) ([]byte, error)) transport.Handler {
+	return func(_ context.Context, conn *transport.Conn) error {
+		for {
+			_, request, err := conn.Receive(idleTimeout)
+			if err != nil {
+				return err
+			}
+			reply, err := answer(request)
+			if err == nil {
+				err = conn.Send(frameReply, reply)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+}
