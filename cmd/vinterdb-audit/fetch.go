@@ -52,6 +52,7 @@ func (session *session) newProveCommand() *cobra.Command {
 	}
 	var query audit.Query
 	addTableFlag(command, &query)
+	addDiscloseFlag(command, &query)
 	addStateFlags(command, &query)
 	command.Flags().StringVar(&query.Index, "index", "", "`name` of a secondary index (default the primary key)")
 	command.Flags().StringArrayVar(&query.Key, "key", nil, "`value` of the next index column")
@@ -71,6 +72,7 @@ func (session *session) newChangesCommand() *cobra.Command {
 	command := &cobra.Command{Use: "changes", Short: "Prove every change to the rows and definition of a table, with party, time and transaction"}
 	var query audit.Query
 	addTableFlag(command, &query)
+	addDiscloseFlag(command, &query)
 	addRangeFlags(command, &query)
 	command.Flags().StringArrayVar(&query.Key, "key", nil, "`value` of the next primary key column (default all rows)")
 	var requirements verifycommand.Requirements
@@ -124,6 +126,7 @@ func (session *session) newExportCommand() *cobra.Command {
 	var query audit.Query
 	var options auditor.ExportOptions
 	addTableFlag(command, &query)
+	addDiscloseFlag(command, &query)
 	addStateFlags(command, &query)
 	command.Flags().StringVar(&options.OutputDirectory, "output", "", "missing or empty `directory` for the export")
 	command.Flags().BoolVar(&options.IsRaw, "raw", false, "do not put an apostrophe before text that a spreadsheet would evaluate")

@@ -23,6 +23,11 @@ func addTableFlag(command *cobra.Command, query *audit.Query) {
 	requireFlags(command, "table")
 }
 
+func addDiscloseFlag(command *cobra.Command, query *audit.Query) {
+	command.Flags().BoolVar(&query.Disclose, "disclose", false,
+		"also open the confidential values that the verifier's party can read, to anyone who gets the output (needs the token scope disclose)")
+}
+
 func addHeightFlag(command *cobra.Command, height *proof.Height, name, usage string) {
 	command.Flags().Func(name, usage, func(text string) error {
 		value, err := strconv.ParseUint(text, 10, 64)

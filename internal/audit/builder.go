@@ -43,6 +43,9 @@ type builder struct {
 // buildDocument passes a builder at the height that query selects to build.
 // It retries while the key index is catching up.
 func buildDocument[T any](ctx context.Context, prover *Prover, query *Query, build func(*builder) *T) (document *T, err error) {
+	if err := query.authorizeDisclosure(); err != nil {
+		return nil, err
+	}
 	prover.waitUntil(ctx, func() bool {
 		document, err = buildDocumentOnce(ctx, prover, query, build)
 		isBackfilling := errors.Is(err, keyindex.ErrNotCovered)

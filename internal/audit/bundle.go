@@ -75,7 +75,7 @@ func (prover *Prover) proveHistories(
 			return nil, err
 		}
 		changes, err := prover.ProveChanges(ctx, Query{
-			Table: query.Table, Key: history.FormatKeyValues(rows.Schema, row.Values), Grant: query.Grant,
+			Table: query.Table, Key: history.FormatKeyValues(rows.Schema, row.Values), Grant: query.Grant, Disclose: query.Disclose,
 			FromHeight: firstHeight, Height: lastHeight,
 		})
 		if err != nil {

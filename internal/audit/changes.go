@@ -31,13 +31,17 @@ func (prover *Prover) ProveChanges(ctx context.Context, query Query) (*claim.Cha
 	if !query.Part.IsWhole() && (len(query.Key) > 0 || query.Height == 0 && query.Time == nil) {
 		return nil, fmt.Errorf("%w: part=%s excludes a key, and needs a last height or time", ErrInvalidQuery, query.Part)
 	}
-	return buildRangeDocument(ctx, prover, &query, func(builder *builder, start claim.RangeStart) *claim.ChangesDocument {
+	document, err := buildRangeDocument(ctx, prover, &query, func(builder *builder, start claim.RangeStart) *claim.ChangesDocument {
 		changes := changesBuilder{builder: builder, moments: map[history.Moment]bool{}}
 		if builder.recordError(changes.loadTimeline(name, start.FromHeight)) {
 			return nil
 		}
 		return changes.proveChanges(start)
 	})
+	if err == nil && query.Disclose {
+		document.Disclosures, err = listDisclosures(ctx, prover, document)
+	}
+	return document, err
 }
 
 type changesBuilder struct {

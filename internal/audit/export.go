@@ -23,16 +23,19 @@ const (
 
 // WriteExport writes a claim.ExportDocument as one line of JSON, followed by its version stream.
 func (prover *Prover) WriteExport(ctx context.Context, query Query, output io.Writer) error {
-	exporter := exporter{ctx: ctx, store: prover.source.State}
+	exporter := exporter{ctx: ctx, prover: prover, store: prover.source.State}
 	document, err := buildDocument(ctx, prover, &query, func(builder *builder) *claim.ExportDocument {
 		subject, schema := builder.proveSubject(claim.TypeExport)
 		if schema == nil {
 			return nil
 		}
 		exporter.snapshot, exporter.disclosure, exporter.id = builder.snapshot, builder.disclosure, schema.ID
+		if query.Disclose && schema.HasConfidentialColumns() {
+			exporter.disclosedSchema = schema
+		}
 		exported := builder.proveState(builder.snapshot.Height())
 		return &claim.ExportDocument{
-			Subject: subject, ExportedState: exported.StateProof, Table: builder.proveTable(exported, exporter.id),
+			Subject: subject, ExportedState: exported.StateProof, Table: builder.proveTable(exported, exporter.id), HasDisclosures: exporter.disclosedSchema != nil,
 		}
 	})
 	if err != nil {
@@ -55,6 +58,9 @@ type exporter struct {
 	id         table.ID
 	writer     claim.StreamWriter
 	disclosure *disclosureChecker
+	prover     *Prover
+	// disclosedSchema is nil unless the export has disclosures.
+	disclosedSchema *table.Schema
 }
 
 func (exporter *exporter) writeStream() (err error) {
@@ -135,6 +141,9 @@ func (exporter *exporter) writeLeaf(leafIndex uint64, leaf *proof.BitmapLeaf) er
 			}
 			if err == nil {
 				err = exporter.writer.WriteVersion(version.Index, version.Encoded)
+			}
+			if err == nil && exporter.disclosedSchema != nil {
+				err = exporter.writeDisclosures(&version)
 			}
 			if err != nil {
 				return err

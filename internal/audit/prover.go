@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit/keyindex"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/txn/keyring"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -30,6 +31,8 @@ type Source struct {
 	Ledger   *ledger.Store
 	State    *state.Store
 	KeyIndex *keyindex.Index
+	// Keyring serves disclosures. If it is nil, the party is a reader of nothing.
+	Keyring *keyring.Keyring
 	// GetStatement returns the newest quorum statement that matches Ledger and State.
 	GetStatement func() (proof.QuorumStatement, bool)
 	// RequestBatch makes an idle ledger grow by one batch, without blocking. The proof of a time needs

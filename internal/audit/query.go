@@ -43,6 +43,8 @@ type Query struct {
 	FromTime *proof.Timestamp `json:"from_time,omitempty"`
 	// Part restricts a query for the changes of all rows, which must then have Height or Time.
 	Part claim.Part `json:"part,omitzero"`
+	// Disclose adds the confidential values that the party can read to a proof of rows or changes, or to an export. Grant must have its scope.
+	Disclose bool `json:"disclose,omitempty"`
 	// Party restricts a query for transactions to those of one party.
 	Party string `json:"party,omitempty"`
 	// StatementHeight and CheckpointHeight tie the streams of a replay to the roots in its ReplayPlan.

@@ -16,7 +16,11 @@ var errNoKeyIndexAnchor = fmt.Errorf("%w: this verifier's key index has no count
 
 // ProveRows proves a row, its absence, or all rows of a key range.
 func (prover *Prover) ProveRows(ctx context.Context, query Query) (*claim.RowsDocument, error) {
-	return buildDocument(ctx, prover, &query, (*builder).proveRows)
+	document, err := buildDocument(ctx, prover, &query, (*builder).proveRows)
+	if err == nil && query.Disclose {
+		document.Disclosures, err = listDisclosures(ctx, prover, document)
+	}
+	return document, err
 }
 
 func (builder *builder) proveRows() *claim.RowsDocument {

@@ -29,7 +29,8 @@ type ChangesDocument struct {
 	// Tables has an element for each table of the timeline that can have Key.
 	Tables []TableChanges `json:"tables,omitempty"`
 	// Batches holds exactly the headers and transactions of the versions and definitions within the heights.
-	Batches []BatchProof `json:"batches,omitempty"`
+	Batches     []BatchProof `json:"batches,omitempty"`
+	Disclosures []Disclosure `json:"disclosures,omitempty"`
 }
 
 // TableChanges proves the versions in one history.TableSpan.
@@ -51,6 +52,8 @@ type Change struct {
 	AreCopiesOmitted bool
 	// MayMoveRow says that this rewrite may have moved a row from the document's key to another one, or the reverse.
 	MayMoveRow bool
+	// Payloads is that of the list. It opens Row and OldRow once they are decoded.
+	Payloads *Payloads
 }
 
 // VerifiedChanges is what an authentic ChangesDocument establishes.
@@ -62,6 +65,7 @@ type VerifiedChanges struct {
 	Creator history.Origin
 	// UnprovenVacancies are the periods in which another table, whose changes are not listed, may have had the name.
 	UnprovenVacancies []history.Vacancy
+	Payloads          *Payloads
 }
 
 // Verify checks every member of the document.
@@ -99,7 +103,16 @@ func (document *ChangesDocument) VerifyForBundle(trust *proof.Trust, isForBundle
 	if creation := timeline.FindCreation(); creation != nil {
 		verified.Creator = batches.transactions[creation.Start.Position].Origin
 	}
-	return verified, verified.collectChanges(source, batches, len(document.Key) > 0)
+	if err := verified.collectChanges(source, batches, len(document.Key) > 0); err != nil {
+		return nil, err
+	}
+	if verified.Payloads, err = verifyDisclosures(trust.NetworkID(), document.Disclosures, verified.VisitRows); err != nil {
+		return nil, err
+	}
+	for index := range verified.Changes {
+		verified.Changes[index].Payloads = verified.Payloads
+	}
+	return verified, nil
 }
 
 func (document *ChangesDocument) verifyTimeline(anchor *VerifiedAnchor, batches *provenBatches, isForBundleV2 bool) (*history.Timeline, error) {

@@ -13,6 +13,8 @@ type ExportDocument struct {
 	// ExportedState and Table are at Subject.Height.
 	ExportedState StateProof `json:"exported_state"`
 	Table         TableProof `json:"table"`
+	// HasDisclosures says that the stream has them after each row. See AppendStreamDisclosure.
+	HasDisclosures bool `json:"has_disclosures,omitempty"`
 }
 
 // VerifiedExport is what an authentic ExportDocument establishes. It says nothing about the rows
@@ -22,6 +24,11 @@ type VerifiedExport struct {
 	Summary proof.TableSummary
 	// ImportedRowCount counts the rows of the last VerifyStream for which table.IsImportedRow is true.
 	ImportedRowCount uint64
+	// PayloadCounts also describes the last VerifyStream.
+	PayloadCounts  PayloadCounts
+	HasDisclosures bool
+
+	networkID proof.Hash
 }
 
 // Verify checks every member of the document.
@@ -37,7 +44,7 @@ func (document *ExportDocument) Verify(trust *proof.Trust) (*VerifiedExport, err
 	if err != nil {
 		return nil, err
 	}
-	return &VerifiedExport{VerifiedSubject: subject, Summary: summary}, nil
+	return &VerifiedExport{VerifiedSubject: subject, Summary: summary, HasDisclosures: document.HasDisclosures, networkID: trust.NetworkID()}, nil
 }
 
 // VerifyStream checks a version stream in O(log n) memory and passes each row to visit, in the order
@@ -45,8 +52,9 @@ func (document *ExportDocument) Verify(trust *proof.Trust) (*VerifiedExport, err
 // only if the result is nil, so visit must not publish them earlier.
 func (export *VerifiedExport) VerifyStream(stream io.Reader, visit func(values []table.Value) error) error {
 	values := make([]table.Value, len(export.Schema.Columns))
-	export.ImportedRowCount = 0
-	return verifyStream(stream, export.Summary, true, func(_ proof.VersionIndex, encoded []byte) error {
+	export.ImportedRowCount, export.PayloadCounts = 0, PayloadCounts{}
+	input := bufferStream(stream)
+	return verifyStream(input, export.Summary, true, func(_ proof.VersionIndex, encoded []byte) error {
 		version, err := proof.DecodeVersion(encoded)
 		if err != nil || version.IsTombstone {
 			return err
@@ -56,6 +64,9 @@ func (export *VerifiedExport) VerifyStream(stream io.Reader, visit func(values [
 		}
 		if table.IsImportedRow(version.Row) {
 			export.ImportedRowCount++
+		}
+		if err := export.openStreamRow(input, values); err != nil {
+			return err
 		}
 		return visit(values)
 	})

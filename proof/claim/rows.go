@@ -87,13 +87,14 @@ type RowsDocument struct {
 	// KeyIndex proves the candidate keys. It is omitted if Range is one primary key that has a version.
 	KeyIndex *keyrun.RangeProof `json:"key_index,omitempty"`
 	// Rows has one element per candidate key, also for a row that is deleted or has left the range.
-	Rows []RowProof `json:"rows,omitempty"`
+	Rows        []RowProof   `json:"rows,omitempty"`
+	Disclosures []Disclosure `json:"disclosures,omitempty"`
 }
 
 // Row is a verified version of a row.
 type Row struct {
 	proof.Version
-	// Values has one element per column of the schema.
+	// Values has one element per column of the schema. A confidential value is sealed unless the document discloses it.
 	Values []table.Value
 }
 
@@ -102,7 +103,8 @@ type VerifiedRows struct {
 	*VerifiedSubject
 	Range KeyRange
 	// Rows are exactly the rows in Range, in the order of its index.
-	Rows []Row
+	Rows     []Row
+	Payloads *Payloads
 }
 
 // Verify checks every member of the document.
@@ -131,7 +133,11 @@ func (document *RowsDocument) Verify(trust *proof.Trust) (*VerifiedRows, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &VerifiedRows{subject, document.Range, rows}, nil
+	verified := &VerifiedRows{VerifiedSubject: subject, Range: document.Range, Rows: rows}
+	if verified.Payloads, err = verifyDisclosures(trust.NetworkID(), document.Disclosures, verified.VisitRows); err != nil {
+		return nil, err
+	}
+	return verified, nil
 }
 
 func (document *RowsDocument) verifyVersions(id table.ID, keys [][]byte) ([]proof.Version, error) {

@@ -24,9 +24,12 @@ const (
 	maxRecordBytes    = 1 << 27
 )
 
+// bufferStream is idempotent, so a caller of verifyStream can read between two records.
+func bufferStream(stream io.Reader) *bufio.Reader { return bufio.NewReaderSize(stream, 1<<16) }
+
 // verifyStream passes each version to visit before it is authenticated. encoded is valid only during the call.
 func verifyStream(stream io.Reader, summary proof.TableSummary, isComplete bool, visit func(index proof.VersionIndex, encoded []byte) error) error {
-	checker := streamChecker{input: bufio.NewReaderSize(stream, 1<<16), versionCount: summary.VersionCount}
+	checker := streamChecker{input: bufferStream(stream), versionCount: summary.VersionCount}
 	for {
 		encoded, err := checker.readVersion()
 		if err != nil {

@@ -101,8 +101,9 @@ func listParts(schema *table.Schema, parties proof.PartyNames) []part {
 	}
 	parts := []part{{kind: "name", text: GetName(schema).Quote()}, {kind: "owner", text: parties.GetName(schema.Owner)}}
 	for ordinal := range schema.Columns {
-		column := &schema.Columns[ordinal]
-		parts = append(parts, part{kind: "column", id: fmt.Sprint(column.ID), text: describeColumn(column)})
+		if column := &schema.Columns[ordinal]; !schema.IsCellColumn(column.ID) {
+			parts = append(parts, part{kind: "column", id: fmt.Sprint(column.ID), text: describeColumn(column)})
+		}
 	}
 	parts = append(parts, part{kind: "primary key", text: describeColumnList(schema, schema.PrimaryKey, nil), content: fmt.Sprint(schema.PrimaryKey)})
 	for _, index := range schema.Indexes {

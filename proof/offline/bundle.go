@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
@@ -88,7 +89,7 @@ func (document *bundleDocument) buildReport(trust *proof.Trust, rules bundleRule
 	} else if len(rows.Rows) > 0 {
 		report.Narrative.Coverage = []string{"This bundle does not show who wrote the rows. A bundle of fewer rows can."}
 	}
-	report.Narrative.Warnings = append(report.Narrative.Warnings, report.listImportWarnings()...)
+	report.Narrative.Warnings = slices.Concat(report.Narrative.Warnings, report.listImportWarnings(), report.describePayloads(claim.PayloadCounts{}))
 	if report.FromHeight == 0 {
 		report.AddSentence(noLaterChangesNote)
 		report.Narrative.Coverage = append(report.Narrative.Coverage, noLaterChangesNote)

@@ -17,6 +17,7 @@ type rowHistories struct {
 	earlier, later []claim.Change
 	gaps, notes    []string
 	parties        proof.PartyNames
+	payloads       []*claim.Payloads
 	// lacksInsertion says that the history of some row starts after its insertion.
 	lacksInsertion bool
 	// hasReusedKey says that the history of some row has an insertion, but lacks earlier versions of its key.
@@ -58,6 +59,7 @@ func (histories *rowHistories) addHistory(rows *claim.VerifiedRows, row []byte, 
 	histories.lacksInsertion = histories.lacksInsertion || !hasInsertion
 	histories.gaps, histories.notes = appendDistinct(histories.gaps, listGaps(&verified)), appendDistinct(histories.notes, listNotes(&verified, document))
 	maps.Copy(histories.parties, verified.PartyNames)
+	histories.payloads = append(histories.payloads, verified.Payloads)
 	if verified.Timeline.IsForBundleV2 {
 		histories.later = append(histories.later, selectChangesOfName(verified.Changes, document.Name)...)
 		return
@@ -109,6 +111,9 @@ func (document *bundleDocument) addHistories(trust *proof.Trust, report *Report,
 	histories, err := document.verifyHistories(trust, rows, rules)
 	if err != nil {
 		return err
+	}
+	for _, payloads := range histories.payloads {
+		report.addPayloads(payloads)
 	}
 	if err := report.setChanges(histories.earlier, histories.parties); err != nil {
 		return err

@@ -177,7 +177,7 @@ func (renderer *rendererV1) listChanges() (changes []renderedChangeV1, columns [
 
 func formatVersionV1(schema *table.Schema, version *proof.Version) (Values, error) {
 	if !version.IsTombstone {
-		return formatRow(schema, version.Row)
+		return formatRow(schema, version.Row, nil)
 	}
 	keyValues, _, err := schema.DecodeKey(schema.GetIndex(table.PrimaryIndex), version.Key)
 	return formatKeyValues(schema, keyValues), err

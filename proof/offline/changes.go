@@ -58,6 +58,8 @@ func describeChanges(trust *proof.Trust, document *claim.ChangesDocument) (*Repo
 	if otherCount > 0 {
 		report.AddSentence("The list also has %s made to a table before it took that name.", formatCount(otherCount, "change"))
 	}
+	report.addPayloads(verified.Payloads)
+	report.describePayloads(claim.PayloadCounts{})
 	report.describeFirstDefinition(verified)
 	report.addAnchorSigners(verified.VerifiedAnchor)
 	return report, nil
@@ -153,8 +155,8 @@ func (report *Report) describeFirstDefinition(verified *claim.VerifiedChanges) {
 func (report *Report) setChanges(changes []claim.Change, parties proof.PartyNames) error {
 	report.Changes = make([]Change, 0, len(changes))
 	for _, change := range changes {
-		values, newErr := formatRow(change.Schema, change.Row)
-		oldValues, oldErr := formatOldRow(&change.Change)
+		values, newErr := formatRow(change.Schema, change.Row, change.Payloads)
+		oldValues, oldErr := formatOldRow(&change)
 		if err := cmp.Or(newErr, oldErr); err != nil {
 			return err
 		}
@@ -181,26 +183,29 @@ func (report *Report) addChange(change Change) {
 }
 
 // formatOldRow returns the values before a change, under the names that their columns have after it.
-func formatOldRow(change *history.Change) (Values, error) {
-	values, err := formatRow(cmp.Or(change.OldSchema, change.Schema), change.OldRow)
+func formatOldRow(change *claim.Change) (Values, error) {
+	values, err := formatRow(cmp.Or(change.OldSchema, change.Schema), change.OldRow, change.Payloads)
 	if values == nil || change.OldSchema == nil {
 		return values, err
 	}
 	renamed := Values{}
 	for _, column := range change.Schema.Columns {
-		if oldColumn := change.OldSchema.GetColumn(column.ID); oldColumn != nil {
+		if oldColumn := change.OldSchema.GetColumn(column.ID); oldColumn != nil && !change.Schema.IsCellColumn(column.ID) {
 			renamed[column.Name] = values[oldColumn.Name]
 		}
 	}
 	return renamed, err
 }
 
-// formatRow returns nil for a nil row.
-func formatRow(schema *table.Schema, row []byte) (Values, error) {
+// formatRow returns nil for a nil row. payloads may be nil.
+func formatRow(schema *table.Schema, row []byte, payloads *claim.Payloads) (Values, error) {
 	if row == nil {
 		return nil, nil
 	}
 	values := make([]table.Value, len(schema.Columns))
 	err := schema.DecodeRow(values, row)
+	if err == nil {
+		err = payloads.OpenRow(schema, values)
+	}
 	return formatValues(schema, values), err
 }

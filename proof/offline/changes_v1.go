@@ -102,7 +102,7 @@ func formatWrittenValuesV1(schema *table.Schema, isUnnamed bool, version *proof.
 		keyValues, _ := schema.RestoreKey(schema.GetIndex(table.PrimaryIndex), version.Key)
 		return formatKeyValues(schema, keyValues), nil
 	}
-	values, err := formatRow(schema, version.Row)
+	values, err := formatRow(schema, version.Row, nil)
 	maps.DeleteFunc(values, func(_ string, text *string) bool { return isUnnamed && text == nil })
 	return values, err
 }

@@ -37,7 +37,7 @@ func (writer *csvWriter) writeRow(values []table.Value) error {
 		case column.Hidden:
 		case value.IsNull():
 			writer.line = append(writer.line, NullText+","...)
-		case !column.Type.HoldsText():
+		case !column.Type.HoldsText() || value.IsSealed():
 			writer.line = append(column.Type.AppendPrintableText(writer.line, value), ',')
 		default:
 			writer.field = column.Type.AppendText(writer.field[:0], value)
@@ -51,6 +51,7 @@ func (writer *csvWriter) writeRow(values []table.Value) error {
 func (writer *csvWriter) appendText(text []byte) {
 	// Spreadsheets in some locales split at semicolons and tabs, so those are quoted too.
 	isQuoted := len(text) == 0 || string(text) == NullText || bytes.ContainsAny(text, "\",;\t\r\n")
+	isQuoted = isQuoted || writer.schema.HasConfidentialColumns() && bytes.HasPrefix(text, []byte(table.SealedTextPrefix))
 	if isQuoted {
 		writer.line = append(writer.line, '"')
 	}

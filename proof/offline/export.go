@@ -141,6 +141,7 @@ func (export *Export) RenderRows(ctx context.Context, scan func(func([]table.Val
 		fmt.Sprintf("had %s, as listed in %s", formatExactCount(rowCount, "row"), export.CSVFileName))
 	report.RowCount, report.ImportedRowCount = &rowCount, export.ImportedRowCount
 	report.Summary = append(report.Summary, report.listImportWarnings()...)
+	report.describePayloads(export.PayloadCounts)
 	return report, nil
 }
 

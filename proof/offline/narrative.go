@@ -57,6 +57,9 @@ func (change *Change) describeAction() string {
 	}
 	var keyPhrases, valuePhrases, differences []string
 	for _, column := range change.schema.Columns {
+		if change.schema.IsCellColumn(column.ID) {
+			continue
+		}
 		name, value, oldValue := display.QuoteName(column.Name), change.Values[column.Name], change.OldValues[column.Name]
 		if slices.Contains(change.schema.PrimaryKey, column.ID) {
 			keyPhrases = append(keyPhrases, name+" "+quoteValue(value))

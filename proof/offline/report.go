@@ -52,8 +52,9 @@ type Report struct {
 	// RowCount is set for proofs of rows and for exports.
 	RowCount *uint64 `json:"row_count,omitempty"`
 	// ImportedRowCount counts those of them that stem from an import. ImportedRows has their indexes in Rows.
-	ImportedRowCount uint64 `json:"imported_row_count,omitempty"`
-	ImportedRows     []int  `json:"imported_rows,omitempty"`
+	ImportedRowCount uint64        `json:"imported_row_count,omitempty"`
+	ImportedRows     []int         `json:"imported_rows,omitempty"`
+	Payloads         PayloadCounts `json:"payloads,omitzero"`
 
 	Tables       []Table       `json:"tables,omitzero"`
 	Transactions []Transaction `json:"transactions,omitzero"`
@@ -61,7 +62,8 @@ type Report struct {
 	Question Question `json:"-"`
 
 	// creator is the origin of the table's creation, if Summary names it.
-	creator Origin
+	creator         Origin
+	payloadStatuses map[table.PayloadID]claim.PayloadStatus
 }
 
 // Question holds the remaining parts of what a document answers, for comparison with a request.
@@ -119,9 +121,11 @@ func appendDistinct(texts, added []string) []string {
 }
 
 func listColumnNames(schema *table.Schema) []string {
-	names := make([]string, len(schema.Columns))
-	for ordinal := range names {
-		names[ordinal] = schema.Columns[ordinal].Name
+	names := make([]string, 0, len(schema.Columns))
+	for _, column := range schema.Columns {
+		if !schema.IsCellColumn(column.ID) {
+			names = append(names, column.Name)
+		}
 	}
 	return names
 }
@@ -158,6 +162,9 @@ func formatValues(schema *table.Schema, row []table.Value) Values {
 	values := Values{}
 	for ordinal, value := range row {
 		column := &schema.Columns[ordinal]
+		if schema.IsCellColumn(column.ID) {
+			continue
+		}
 		values[column.Name] = nil
 		if !value.IsNull() {
 			values[column.Name] = new(string(column.Type.AppendPrintableText(nil, value)))

@@ -31,6 +31,7 @@ func describeRows(trust *proof.Trust, document *claim.RowsDocument) (*Report, er
 	}
 	report := describeVerifiedRows(trust, claim.TypeRows, verified)
 	report.addAmbiguousBounds()
+	report.describePayloads(claim.PayloadCounts{})
 	return report, nil
 }
 
@@ -65,6 +66,7 @@ func describeVerifiedRows(trust *proof.Trust, documentType proof.DocumentType, v
 		}
 	}
 	report.Summary = append(report.Summary, report.listImportWarnings()...)
+	report.addPayloads(verified.Payloads)
 	return report
 }
 

@@ -2,6 +2,7 @@ package table
 
 import (
 	"crypto/sha256"
+	"fmt"
 
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
@@ -58,8 +59,13 @@ func DecodeCell(value Value) (cell Cell, err error) {
 	return cell, reader.Finish()
 }
 
-// SealedText is how a sealed value is printed.
-const SealedText = "<confidential>"
+// SealedTextPrefix starts the text of a sealed value. The position and index of its payload follow.
+const SealedTextPrefix = "<confidential "
+
+func (value Value) appendSealedText(buffer []byte) []byte {
+	reader := canon.NewReader(value.Bytes())
+	return fmt.Appendf(buffer, SealedTextPrefix+"%d.%d>", reader.ReadUvarint(), reader.ReadUvarint())
+}
 
 // IsSealed reports whether the value stands for that of a confidential column. Its Bytes are the row's Cell.
 func (value Value) IsSealed() bool { return value.kind == KindSealed }
@@ -84,6 +90,23 @@ func (schema *Schema) DecodeCellValue(row []byte, rule *ConfidentialRule) (Value
 		return Value{}, schema.newUndecodableColumnError(column)
 	}
 	return cell, nil
+}
+
+// VisitCells calls visit for each rule whose values in a decoded row are sealed. visit may replace them.
+func (schema *Schema) VisitCells(values []Value, visit func(*ConfidentialRule, *Cell) error) error {
+	for index := range schema.Policy.ConfidentialRules {
+		rule := &schema.Policy.ConfidentialRules[index]
+		if value := values[schema.GetOrdinal(rule.Columns[0])]; value.IsSealed() {
+			cell, err := DecodeCell(value)
+			if err == nil {
+				err = visit(rule, &cell)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // sealValue returns the value of a confidential column in a row whose cell column has the value cell.

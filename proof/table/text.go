@@ -69,7 +69,7 @@ func (value Value) appendText(buffer []byte, fractionDigits uint8) []byte {
 	case KindString:
 		return append(buffer, value.text...)
 	case KindSealed:
-		return append(buffer, SealedText...)
+		return value.appendSealedText(buffer)
 	case KindDatetime:
 		timeOfDay := (value.number%microsecondsPerDay + microsecondsPerDay) % microsecondsPerDay
 		return appendClock(append(appendDate(buffer, value.Datetime()), ' '), uint64(timeOfDay), fractionDigits)

@@ -1,10 +1,11 @@
 import { createHash } from 'node:crypto';
+import { openRow } from './confidential.mjs';
 import { decodeHex, Reader, uvarint } from './encoding.mjs';
 import { check, checkEqual, checkExactlyOne, UnsupportedError } from './errors.mjs';
 import { verifyHeader, verifyResult, verifyStatement } from './ledger.mjs';
 import { computeHash, computeInclusionRoot, computeRangeRoot, Domain, hashLeaf } from './merkle.mjs';
 import { RowsDocument, TableSummary } from './structures.mjs';
-import { decodeFields, decodeSchema, formatRow, isImportedRow } from './table.mjs';
+import { decodeFields, decodeSchema, formatRow, isImportedRow, listReportedColumns } from './table.mjs';
 import { formatLedgerTime } from './values.mjs';
 
 const CATALOG_TABLE_ID = 1n;
@@ -95,7 +96,7 @@ function verifyTime(logTree, header, { timestamp, next_batch: nextBatch }) {
 export function verifyRowProof(trust, document) {
   if ('key_index' in document) throw new UnsupportedError('proofs with key_index (absence, ranges) are not supported');
   RowsDocument.validate(document, '$');
-  const { height, statement, batch, time, state, range, rows = [] } = document;
+  const { height, statement, batch, time, state, range, rows = [], disclosures = [] } = document;
 
   const logTree = verifyStatement(trust, statement);
   verifyHeader(logTree, batch.header, batch.log_path);
@@ -116,6 +117,8 @@ export function verifyRowProof(trust, document) {
   checkEqual('row proof count', 1, rows.length);
   const version = verifyNewestVersion(verifyTableLookup(state, schema.tableId, document.table), height, rows[0]);
   checkEqual('row key', range.from, version.key);
+  const [columns, fields] = [listReportedColumns(schema), decodeFields(version.row ?? Buffer.of())];
+  const { sealedTexts, payloadCounts } = openRow(document.network_id, schema, fields, disclosures);
 
   return {
     height,
@@ -124,10 +127,11 @@ export function verifyRowProof(trust, document) {
     countersigned_height: statement.last_height,
     table: formatQualifiedName(schema),
     encoded_key: version.key,
-    columns: schema.columns.map(({ name }) => name),
-    rows: version.row ? [formatRow(schema.columns, version.row)] : [],
+    columns: columns.map(({ name }) => name),
+    rows: version.row ? [formatRow(columns, fields, sealedTexts)] : [],
     row_count: version.row ? 1 : 0,
     ...(version.row && isImportedRow(version.row) && { imported_row_count: 1, imported_rows: [0] }),
+    ...(payloadCounts && { payloads: payloadCounts }),
   };
 }
 

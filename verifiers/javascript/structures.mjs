@@ -121,4 +121,5 @@ export const RowsDocument = defineStructure({
   range: defineStructure({ index: uvarint, from: bytes, to: bytes }),
   table: TableLookup,
   rows: defineOptionalList(RowProof),
+  disclosures: defineOptionalList(defineStructure({ position: uvarint, index: uvarint, payload_key: bytes, payload: bytes })),
 });

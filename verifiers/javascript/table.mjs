@@ -9,11 +9,15 @@ const COLUMN_TYPES = [
   'BINARY', 'VARBINARY', 'BLOB', 'DATE', 'TIME', 'DATETIME', 'TIMESTAMP', 'YEAR', 'ENUM', 'SET', 'BIT', 'JSON',
 ];
 
-/** Returns a field's column ID and its payload: null, a BigInt or a Buffer. */
-function readField(reader) {
+const [UNVALIDATED_FLAG, POLICY_SECTIONS_FLAG, CONFIDENTIAL_RULES_TAG] = [0x80, 4, 9];
+const ABSENT_TABLE_ID = (1n << 64n) - 1n;
+
+/** Returns a field's column ID, its wire type and its payload: null, a BigInt or a Buffer. */
+export function readField(reader) {
   const tag = reader.readUvarint();
-  const readPayload = [() => null, reader.readVarint, reader.readUvarint, reader.readBytes][Number(tag % 4n)];
-  return { id: tag / 4n, payload: readPayload.call(reader) };
+  const wireType = Number(tag % 4n);
+  const readPayload = [() => null, reader.readVarint, reader.readUvarint, reader.readBytes][wireType];
+  return { id: tag / 4n, wireType, payload: readPayload.call(reader) };
 }
 
 /** Returns the payloads of `row` by column ID. */
@@ -49,7 +53,39 @@ function readColumn(reader) {
   return column;
 }
 
-/** Decodes a schema up to its columns. The later fields do not affect the content of a row. */
+/** Reads one value for each letter of `layout`: u is a uvarint, b a byte, s bytes, U a list of uvarints and S a list of bytes. */
+function readValues(reader, layout) {
+  const readers = {
+    u: () => reader.readUvarint(), b: () => reader.readByte(), s: () => reader.readBytes(), U: () => reader.readList(readers.u), S: () => reader.readList(readers.s),
+  };
+  return [...layout].map((letter) => readers[letter]());
+}
+
+function skipForeignKey(reader) {
+  const [, , parentTableId, , , onUpdate] = readValues(reader, 'sUuUbb');
+  if (onUpdate & UNVALIDATED_FLAG && parentTableId === ABSENT_TABLE_ID) readValues(reader, 'ssS');
+}
+
+function readConfidentialRule(reader) {
+  const [, , cellColumnId, columnIds, , , , hasErasers] = readValues(reader, 'uuuUbUUb');
+  if (hasErasers) readValues(reader, 'UU');
+  return { cellColumnId, columnIds };
+}
+
+/** Reads a schema from its primary key on. Only its confidential rules affect the content of a row. */
+function readConfidentialRules(reader) {
+  readValues(reader, 'U');
+  reader.readList(() => readValues(reader, 'usUUbs')); // Indexes.
+  reader.readList(() => readValues(reader, 'sssb')); // Checks.
+  reader.readList(skipForeignKey);
+  if (!(readValues(reader, 'bUbUbUubb').at(-1) & POLICY_SECTIONS_FLAG)) return [];
+  const [, hasReferences] = readValues(reader, 'bb');
+  readValues(reader, hasReferences ? 'bUssssss' : 'ssssss');
+  const section = reader.readList(() => readValues(reader, 'bs')).find(([tag]) => tag === CONFIDENTIAL_RULES_TAG);
+  return section ? new Reader(section[1]).readList(readConfidentialRule) : [];
+}
+
+/** Decodes the parts of a schema that affect the content of a row. */
 export function decodeSchema(encoded) {
   check(Buffer.isBuffer(encoded), 'the catalog row has no schema');
   const reader = new Reader(encoded);
@@ -66,17 +102,20 @@ export function decodeSchema(encoded) {
     lastColumnId: reader.readUvarint(),
     lastIndexId: reader.readUvarint(),
     columns: reader.readList(readColumn),
+    confidentialRules: readConfidentialRules(reader),
   };
 }
 
 /** Returns whether `row` starts with the label of an import, the field with column ID 0. */
 export const isImportedRow = (row) => row[0] === 0;
 
-/** Returns the text form of each of `columns` in `row` by column name, with null for NULL. */
-export function formatRow(columns, row) {
-  const fields = decodeFields(row);
+/** Returns the columns of `schema` without those that hold cells. */
+export const listReportedColumns = ({ columns, confidentialRules }) => columns.filter(({ id }) => !confidentialRules.some((rule) => rule.cellColumnId === id));
+
+/** Returns the text form of each of `columns` in a row by column name, with null for NULL. `sealedTexts` take precedence over `fields`. */
+export function formatRow(columns, fields, sealedTexts) {
   return Object.fromEntries(columns.map((column) => {
     const payload = fields.has(column.id) ? fields.get(column.id) : column.fillValue;
-    return [column.name, payload === null ? null : formatValue(column, payload)];
+    return [column.name, sealedTexts.get(column.id) ?? (payload === null ? null : formatValue(column, payload))];
   }));
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/payload/payloadtest"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
@@ -41,6 +42,7 @@ type Verifier struct {
 	Trust  *proof.Trust
 
 	t         testing.TB
+	payloads  payloadtest.Memory
 	statement atomic.Pointer[proof.QuorumStatement]
 }
 
@@ -56,11 +58,15 @@ func New(t testing.TB, options Options) *Verifier {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, batches.Close()) })
 
-	verifier := &Verifier{t: t, Ledger: replaytest.New(t, replaytest.Options{
+	verifier := &Verifier{t: t}
+	verifier.Ledger = replaytest.New(t, replaytest.Options{
 		Genesis: genesis, DiscardsBatches: true,
-		State:   state.Options{FS: fileSystem, Directory: getPath("state"), CacheBytes: options.CacheBytes},
-		OnBatch: func(batch *proof.Batch, _ *replay.Result) { require.NoError(t, batches.Append(batch)) },
-	})}
+		State: state.Options{FS: fileSystem, Directory: getPath("state"), CacheBytes: options.CacheBytes},
+		OnBatch: func(batch *proof.Batch, _ *replay.Result) {
+			verifier.payloads.AddBatch(batch)
+			require.NoError(t, batches.Append(batch))
+		},
+	})
 	index, err := keyindex.Open(keyindex.Options{FS: fileSystem, Directory: getPath("keyindex"), Store: verifier.Store})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, index.Close()) })

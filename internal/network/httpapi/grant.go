@@ -22,6 +22,8 @@ const (
 	ScopeStatus Scope = "status"
 	// ScopeAudit requests proofs and exports, and hands in receipts.
 	ScopeAudit Scope = "audit"
+	// ScopeDisclose includes ScopeAudit, and opens the confidential values that the party can read.
+	ScopeDisclose Scope = "disclose"
 	// ScopeFeed reads the change feed.
 	ScopeFeed Scope = "feed"
 	// ScopeBackup copies the whole ledger and state.
@@ -40,7 +42,7 @@ type Grant struct {
 
 // HasScope reports whether the grant includes scope.
 func (grant Grant) HasScope(scope Scope) bool {
-	return slices.Contains(grant.Scopes, scope) || slices.Contains(grant.Scopes, ScopeAdmin)
+	return slices.Contains(grant.Scopes, scope) || slices.Contains(grant.Scopes, ScopeAdmin) || scope == ScopeAudit && slices.Contains(grant.Scopes, ScopeDisclose)
 }
 
 // AllowsTable reports whether the grant covers a table. Handlers that return rows must check it;

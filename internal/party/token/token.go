@@ -36,7 +36,7 @@ const (
 )
 
 // IssuableScopes are the scopes that a token may have. Only the operator's token has httpapi.ScopeAdmin.
-var IssuableScopes = []httpapi.Scope{httpapi.ScopeStatus, httpapi.ScopeAudit, httpapi.ScopeFeed, httpapi.ScopeBackup}
+var IssuableScopes = []httpapi.Scope{httpapi.ScopeStatus, httpapi.ScopeAudit, httpapi.ScopeDisclose, httpapi.ScopeFeed, httpapi.ScopeBackup}
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
 

@@ -103,7 +103,7 @@ func TestBadPayloadsAndWrapsAreErrorsOfTheirRow(t *testing.T) {
 	m.insertRow(2, newOffer(100, "party2", "party3", 4150))
 	schema, keys, rivalCell := m.getSchema(), m.begin(3).Keyring(), m.readCell(100)
 	set := m.chooseSet(3, newOffer(0, "party2", "party3", 0))
-	copied, err := keys.ReadPayload(t.Context(), &rivalCell, nil)
+	_, copied, err := keys.Disclose(t.Context(), &rivalCell)
 	require.NoError(t, err)
 	rival, err := keys.Open(t.Context(), &rivalCell)
 	require.NoError(t, err)

@@ -31,12 +31,12 @@ var payloadBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 // Open decrypts the payload of a stored cell. If the node cannot, the error is an *UnreadableError. keyring may be nil.
 func (keyring *Keyring) Open(ctx context.Context, cell *table.Cell) (opened Opened, err error) {
 	const maxPooledBytes = 64 << 10
-	if opened.Key, err = keyring.UnwrapKey(ctx, cell); err != nil {
+	if opened.Key, err = keyring.unwrapKey(ctx, cell); err != nil {
 		return opened, err
 	}
 	buffer := payloadBufferPool.Get().(*[]byte)
 	defer payloadBufferPool.Put(buffer)
-	content, err := keyring.ReadPayload(ctx, cell, (*buffer)[:0])
+	content, err := keyring.readPayload(ctx, cell, (*buffer)[:0])
 	if err != nil {
 		return opened, err
 	} else if cap(content) <= maxPooledBytes {
@@ -51,6 +51,21 @@ func (keyring *Keyring) Open(ctx context.Context, cell *table.Cell) (opened Open
 	return opened, nil
 }
 
+// Disclose returns the payload of a stored cell and the key that it commits to, also if its content is invalid. Errors are as for Open.
+func (keyring *Keyring) Disclose(ctx context.Context, cell *table.Cell) (key confidential.PayloadKey, content []byte, err error) {
+	if key, err = keyring.unwrapKey(ctx, cell); err == nil {
+		content, err = keyring.readPayload(ctx, cell, nil)
+	}
+	if err != nil {
+		return key, nil, err
+	}
+	authorship := confidential.Authorship{NetworkID: keyring.networkID, Author: cell.Author}
+	if _, err := authorship.Decrypt(content, key); errors.Is(err, confidential.ErrWrongKey) {
+		return key, nil, keyring.newBadWrapError(ctx, cell)
+	}
+	return key, content, nil
+}
+
 // newBadWrapError blames the party that wrapped the cell's key, which is the creator of its set.
 func (keyring *Keyring) newBadWrapError(ctx context.Context, cell *table.Cell) error {
 	set, err := keyring.getSet(ctx, proof.Position(cell.ReaderSet))
@@ -62,8 +77,8 @@ func (keyring *Keyring) newBadWrapError(ctx context.Context, cell *table.Cell) e
 	return &UnreadableError{Invalid, set.Creator}
 }
 
-// UnwrapKey returns the key that a stored cell holds for this party. Only a decryption shows that it is the payload's. Errors are as for Open.
-func (keyring *Keyring) UnwrapKey(ctx context.Context, cell *table.Cell) (key confidential.PayloadKey, _ error) {
+// unwrapKey returns the key that a stored cell holds for this party. Only a decryption shows that it is the payload's. Errors are as for Open.
+func (keyring *Keyring) unwrapKey(ctx context.Context, cell *table.Cell) (key confidential.PayloadKey, _ error) {
 	if keyring == nil {
 		return key, &UnreadableError{NotReader, cell.Author}
 	}
@@ -84,8 +99,8 @@ func (keyring *Keyring) UnwrapKey(ctx context.Context, cell *table.Cell) (key co
 	return key, keyring.newBadWrapError(ctx, cell)
 }
 
-// ReadPayload appends the ciphertext of a stored cell to buffer. Errors are as for Open.
-func (keyring *Keyring) ReadPayload(ctx context.Context, cell *table.Cell, buffer []byte) ([]byte, error) {
+// readPayload appends the ciphertext of a stored cell to buffer. Errors are as for Open.
+func (keyring *Keyring) readPayload(ctx context.Context, cell *table.Cell, buffer []byte) ([]byte, error) {
 	reference := payload.Reference{Position: proof.Position(cell.Position), Index: cell.Index, Length: cell.Length, Hash: cell.Hash}
 	switch content, err := keyring.config.Payloads.ReadPayload(ctx, reference, buffer); {
 	case err == nil:

@@ -24,14 +24,15 @@ func listColumns(schema *table.Schema) (names []string) {
 }
 
 // formatCells returns one cell per element of listColumns. All are nil if encodedRow is nil.
-func formatCells(schema *table.Schema, encodedRow []byte) (cells []*string, err error) {
+func (request apiRequest) formatCells(schema *table.Schema, encodedRow []byte) (cells []*string, err error) {
 	values := make([]table.Value, len(schema.Columns))
 	if encodedRow != nil {
 		if err := schema.DecodeRow(values, encodedRow); err != nil {
 			return nil, err
 		}
 	}
-	return formatValues(schema, values), nil
+	err = request.openRow(schema, values)
+	return formatValues(schema, values), err
 }
 
 func formatValues(schema *table.Schema, values []table.Value) (cells []*string) {

@@ -24,14 +24,14 @@ type changeDescription struct {
 	IsImported bool `json:"is_imported,omitempty"`
 }
 
-func (console *Console) describeChange(change *history.Change) (changeDescription, error) {
+func (console *Console) describeChange(request apiRequest, change *history.Change) (changeDescription, error) {
 	described := changeDescription{Table: change.Table, Operation: change.Operation, IsImported: change.IsImported()}
 	if !change.IsRowChange() {
 		described.Details = change.ListDetails(console.source.Ledger.Membership().ListPartyNames())
 		return described, nil
 	}
-	oldCells, oldErr := formatCells(change.Schema, change.OldRow)
-	newCells, newErr := formatCells(change.Schema, change.Row)
+	oldCells, oldErr := request.formatCells(change.Schema, change.OldRow)
+	newCells, newErr := request.formatCells(change.Schema, change.Row)
 	if err := cmp.Or(oldErr, newErr); err != nil {
 		return described, err
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/party/contention"
 	"github.com/vinterhall/vinterdb/internal/party/partynode"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // Path is the console's URL path on a verifier.
@@ -81,7 +82,10 @@ type apiFunc func(context.Context, apiRequest) ([]byte, error)
 func (console *Console) handleAPI(name string, scope httpapi.Scope, contentType string, buildBody apiFunc) {
 	console.handleHTTP("api/"+name, scope, func(response http.ResponseWriter, request *http.Request) {
 		console.prover.ServeDocument(response, request, contentType, func(ctx context.Context, output io.Writer) error {
-			body, err := buildBody(ctx, apiRequest{request.URL.Query(), httpapi.GetGrant(request.Context())})
+			grant := httpapi.GetGrant(request.Context())
+			body, err := buildBody(ctx, apiRequest{request.URL.Query(), grant, func(schema *table.Schema, values []table.Value) error {
+				return console.prover.OpenRow(ctx, grant, schema, values)
+			}})
 			if err == nil {
 				_, err = output.Write(body)
 			}

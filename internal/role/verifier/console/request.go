@@ -18,6 +18,8 @@ import (
 type apiRequest struct {
 	url.Values
 	grant httpapi.Grant
+	// openRow replaces the sealed values of a decoded row that the token may see.
+	openRow func(*table.Schema, []table.Value) error
 }
 
 // allowsTable reports whether schema is not nil and the grant covers its name.
@@ -64,6 +66,6 @@ func (request apiRequest) parseStateQuery() (audit.Query, error) {
 func (request apiRequest) parseTableQuery() (audit.Query, error) {
 	query, err := request.parseStateQuery()
 	query.Table, query.Index, query.From, query.To = request.Get("table"), request.Get("index"), request.Values["from"], request.Values["to"]
-	query.Grant = request.grant
+	query.Grant, query.Disclose = request.grant, request.Has("disclose")
 	return query, cmp.Or(err, audit.AuthorizeTable(request.grant, &query))
 }

@@ -64,6 +64,11 @@ func (console *Console) listRows(ctx context.Context, request apiRequest) (*rowP
 	if err != nil {
 		return nil, err
 	}
+	for _, match := range collector.rows[:min(len(collector.rows), pageSize)] {
+		if err := request.openRow(selected.Schema, match.values); err != nil {
+			return nil, err
+		}
+	}
 	return buildRowPage(selected.Schema, collector), nil
 }
 

@@ -88,6 +88,8 @@ func findColumnOrdinal(schema *table.Schema, name string) (int, error) {
 	ordinal := slices.IndexFunc(schema.Columns, func(column table.Column) bool { return column.Name == name })
 	if ordinal < 0 {
 		return 0, fmt.Errorf("%w: column=%q; the columns at that height are %q", audit.ErrNotFound, name, listColumns(schema))
+	} else if !schema.IsPublicColumn(schema.Columns[ordinal].ID) {
+		return 0, fmt.Errorf("%w: the console cannot search or sort by the confidential column %q; use SQL", audit.ErrInvalidQuery, name)
 	}
 	return ordinal, nil
 }
@@ -199,7 +201,7 @@ func (search *search) matchesRow(values []table.Value) bool {
 	}
 	for ordinal, value := range values {
 		column := &search.schema.Columns[ordinal]
-		if search.lowercaseText != "" && !column.Hidden && column.Type.IsCharacterString() && containsText(value.Text(), search.lowercaseText, column.Type.Collation) {
+		if search.lowercaseText != "" && !column.Hidden && !value.IsSealed() && column.Type.IsCharacterString() && containsText(value.Text(), search.lowercaseText, column.Type.Collation) {
 			return true
 		}
 	}

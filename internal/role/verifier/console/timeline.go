@@ -73,9 +73,9 @@ func (console *Console) readTimeline(ctx context.Context, request apiRequest) (*
 			page.Next = fmt.Sprintf(startFormat, change.Height, change.Position)
 			return page, nil
 		}
-		described, changeErr := console.describeChange(&change)
+		described, changeErr := console.describeChange(request, &change)
 		if changeErr == nil && change.Operation == history.OperationCopy {
-			changeErr = compareCopiedCells(described.Cells, &change, findReplacedSchema(request, changeList, &change), rowSource)
+			changeErr = request.compareCopiedCells(described.Cells, &change, findReplacedSchema(request, changeList, &change), rowSource)
 		}
 		origin, originErr := origins.ReadOrigin(&change)
 		if err := cmp.Or(changeErr, originErr); err != nil {
@@ -109,7 +109,7 @@ func findReplacedSchema(request apiRequest, changeList *history.Timeline, copied
 
 // compareCopiedCells sets the old values of cells to those in the table of oldSchema, and marks only those that the
 // rewrite converted. oldSchema may be nil.
-func compareCopiedCells(cells []cellChange, copied *history.Change, oldSchema *table.Schema, rowSource history.Source) error {
+func (request apiRequest) compareCopiedCells(cells []cellChange, copied *history.Change, oldSchema *table.Schema, rowSource history.Source) error {
 	for index := range cells {
 		cells[index].IsChanged = false
 	}
@@ -121,8 +121,8 @@ func compareCopiedCells(cells []cellChange, copied *history.Change, oldSchema *t
 		return nil
 	}
 	return rowSource.VisitRows(oldSchema.ID, copied.Height, func(_, oldRow []byte) error {
-		oldCells, oldErr := formatCells(oldSchema, oldRow)
-		newCells, newErr := formatCells(copied.Schema, copied.Row)
+		oldCells, oldErr := request.formatCells(oldSchema, oldRow)
+		newCells, newErr := request.formatCells(copied.Schema, copied.Row)
 		if err := cmp.Or(oldErr, newErr); err != nil {
 			return err
 		}

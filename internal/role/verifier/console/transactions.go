@@ -161,7 +161,7 @@ func (console *Console) addChanges(description *transactionDescription, request 
 			description.HasMoreChanges = true
 			return nil
 		}
-		described, err := console.describeChange(&change)
+		described, err := console.describeChange(request, &change)
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,9 @@ const tokenKey = "vinterdb-token";
 export const getToken = () => sessionStorage.getItem(tokenKey);
 export const setToken = (token) => sessionStorage.setItem(tokenKey, token);
 
+/** Returns whether the token of session includes scope. */
+export const hasScope = ({ scopes }, scope) => scopes.includes(scope) || scopes.includes("admin") || (scope === "audit" && scopes.includes("disclose"));
+
 /** Deletes the token and dispatches "signout", whose detail is reason. */
 export function signOut(reason) {
   sessionStorage.removeItem(tokenKey);

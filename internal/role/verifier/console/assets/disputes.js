@@ -1,4 +1,4 @@
-import { downloadFile } from "./api.js";
+import { downloadFile, hasScope } from "./api.js";
 import {
   createCard, createElement, createField, createForm, createGroup, createHint, createNotice, createStaleNotice, createSubmitButton, createTitle,
   formatRoute, openPage,
@@ -17,14 +17,17 @@ function buildFileName(parameters) {
   return `${`dispute-${subject.slice(0, maxFileNameSubjectLength)}-${time}`.replace(/\W+/g, "-")}.html`;
 }
 
-export async function renderDisputes(parameters) {
+export async function renderDisputes(parameters, _signal, session) {
   const list = await fetchTables(parameters);
   const selector = createSelector(list, parameters, { allowsScan: false });
   const changesCheckbox = createElement("input", { name: "changes", type: "checkbox", checked: parameters.get("changes") !== "0" });
+  // A link never sets this, so nobody discloses by following one.
+  const discloseCheckbox = createElement("input", { name: "disclose", type: "checkbox" });
 
   async function downloadBundle() {
     const fileName = buildFileName(selector.listParameters());
-    await downloadFile(fileName, "api/bundle", [...selector.listParameters(), ...(changesCheckbox.checked ? [["changes", "1"]] : [])]);
+    const options = [changesCheckbox, discloseCheckbox].filter(({ checked }) => checked).map(({ name }) => [name, "1"]);
+    await downloadFile(fileName, "api/bundle", [...selector.listParameters(), ...options]);
     const warnings = selector.listTruncatedColumns().map(({ name, length }) =>
       `The index holds only the first ${length} characters of ${name}, so the bundle has every row that matches in those. `);
     return createNotice(warnings.length > 0 ? "warning" : "success", warnings, `Downloaded ${fileName}. Open it to read the report. An arbitrator checks it with `,
@@ -52,6 +55,8 @@ export async function renderDisputes(parameters) {
     createCard("2. At what moment?", createGroup("toolbar", selector.stateControls)),
     createCard("3. Download the bundle",
       createElement("label", { class: "checkbox" }, changesCheckbox, "Also prove who changed these rows afterwards (up to 100 rows)"),
+      hasScope(session, "disclose") && createElement("label", { class: "checkbox" }, discloseCheckbox,
+        "Disclose the confidential values of these rows and their listed changes to anyone who gets the file"),
       createGroup("toolbar", createSubmitButton("Download bundle")),
       createHint("The bundle is a readable report with its proofs embedded. Any edit to the file makes its verification fail. ", countersignatureNote)));
   form.addEventListener("change", updateAddress);

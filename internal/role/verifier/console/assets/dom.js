@@ -90,6 +90,9 @@ export function createTable(headings, rows, className) {
 
 /** Shows one database value. bdi keeps its text direction from affecting its neighbors. */
 export function createValue(text) {
+  if (/^<confidential \d+\.\d+>$/.test(text)) {
+    return createBadge("info", text, "This party or token cannot read the value. The numbers identify its encrypted payload.");
+  }
   return text === null ? createElement("i", { class: "muted" }, "NULL") : createElement("bdi", { class: "value" }, text);
 }
 

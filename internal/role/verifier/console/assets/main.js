@@ -1,5 +1,5 @@
 // Login and routing. A route is "#PAGE?PARAMETERS", so every view has a link that can be shared.
-import { fetchJSON, getToken, setToken, signOut } from "./api.js";
+import { fetchJSON, getToken, hasScope, setToken, signOut } from "./api.js";
 import { renderDisputes } from "./disputes.js";
 import { createElement, createField, createForm, createGroup, createHint, createNotice, createSubmitButton, createTitle, setChildren } from "./dom.js";
 import { timeZone } from "./time.js";
@@ -7,7 +7,7 @@ import { renderNetwork } from "./network.js";
 import { renderTables, renderTimeline } from "./tables.js";
 import { renderActivity, renderTransaction } from "./transactions.js";
 
-// render(parameters, signal) resolves to a page's content. signal aborts when the user leaves the page.
+// render(parameters, signal, session) resolves to a page's content. signal aborts when the user leaves the page.
 const pages = [
   { name: "network", label: "Network", scope: "status", render: renderNetwork },
   { name: "tables", label: "Tables", scope: "audit", render: renderTables },
@@ -62,10 +62,10 @@ async function showPage() {
   try {
     const session = await fetchJSON("session");
     signal.throwIfAborted();
-    const allowedPages = pages.filter((page) => session.scopes.includes(page.scope) || session.scopes.includes("admin"));
+    const allowedPages = pages.filter((page) => hasScope(session, page.scope));
     const page = pages.find((candidate) => candidate.name === name) ?? allowedPages[0] ?? pages[0];
     showSession(session, allowedPages, page);
-    content = await page.render(new URLSearchParams(query), signal);
+    content = await page.render(new URLSearchParams(query), signal, session);
   } catch (error) {
     content = [createNotice("error", error.message), createGroup("toolbar",
       createElement("button", { click: () => history.back() }, "Go back"), createElement("button", { click: showPage }, "Try again"))];
