@@ -1,4 +1,4 @@
-// Package backup copies a running node's ledger and state to a directory, and from there to a new node.
+// Package backup copies a running node's ledger, state and payloads to a directory, and from there to a new node.
 //
 // Both directions are one operation: a copy that checks every batch against a checkpoint and every row
 // version against a quorum statement. So a backup needs no trust beyond the genesis file, and copying
@@ -25,6 +25,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -61,7 +62,7 @@ func (copier Copier) CreateBackup(ctx context.Context, client *apiclient.Client,
 		return Summary{}, err
 	}
 	stateName := previous.findStateName(directory)
-	if _, err := copier.copyStores(ctx, manifest, openRemoteStreams(client), directory, stateName); err != nil {
+	if _, err := copier.copyStores(ctx, manifest, openRemoteStreams(client), newRemotePayloadSource(client, manifest), directory, stateName); err != nil {
 		return Summary{}, err
 	}
 	manifest.keepLaterHeights(previous)
@@ -95,6 +96,10 @@ func (copier Copier) scrubOpenStores(ctx context.Context, manifest Manifest, cop
 		if _, err := copied.ledger.VerifyBatch(height, checkpoint); err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}
+	}
+	copier.ReportProgress("checking the payloads")
+	if err := scrubPayloads(ctx, copied.payloads, manifest); err != nil {
+		return err
 	}
 	copier.ReportProgress("checking the state")
 	return copied.state.Scrub(state.ScrubHooks{
@@ -135,7 +140,7 @@ func (copier Copier) VerifyBackup(ctx context.Context, directory string) (Summar
 }
 
 // RestoreBackup fills the empty data directory of a stopped node. The copy becomes visible to
-// the node only once it is verified. A verifier gets the ledger only, because it may sign only what it has
+// the node only once it is verified. A verifier gets no state, because it may sign only what it has
 // replayed itself.
 func (copier Copier) RestoreBackup(ctx context.Context, directory, dataDirectory string, role proof.Role) (Summary, error) {
 	return copier.restoreStores(ctx, directory, dataDirectory, role, func(Manifest, stores) error { return nil })
@@ -154,6 +159,7 @@ func (copier Copier) restoreStores(
 	} else if err != nil {
 		return Summary{}, err
 	}
+	complete := manifest
 	if role == proof.RoleVerifier {
 		manifest.Statement = nil
 	}
@@ -167,9 +173,8 @@ func (copier Copier) restoreStores(
 		return Summary{}, err
 	}
 	defer lock.Close()
-	storeNames := []string{partynode.LedgerDirectoryName, partynode.StateDirectoryName}
 	stagingDirectory := filepath.Join(dataDirectory, partynode.RestoreDirectoryName)
-	if err := revertLedgerRename(stagingDirectory, dataDirectory); err != nil {
+	if err := revertRenames(stagingDirectory, dataDirectory); err != nil {
 		return Summary{}, err
 	}
 	if err := checkEmptyDirectory(dataDirectory); err != nil {
@@ -187,7 +192,7 @@ func (copier Copier) restoreStores(
 	if err := source.checkHeights(manifest); err != nil {
 		return Summary{}, err
 	}
-	if summary, err = copier.copyStores(ctx, manifest, source.openStream, stagingDirectory, partynode.StateDirectoryName); err != nil {
+	if summary, err = copier.copyStores(ctx, manifest, source.openStream, source.newPayloadSource(complete), stagingDirectory, partynode.StateDirectoryName); err != nil {
 		return Summary{}, err
 	}
 	if err := checkSource(manifest, source); err != nil {
@@ -213,25 +218,35 @@ func (source stores) checkHeights(manifest Manifest) error {
 	if actual, expected := source.ledger.Height(), manifest.Checkpoint.Height; actual < expected {
 		return fmt.Errorf("%w: the backup's ledger ends at height=%d, expected at least %d", durable.ErrCorrupt, actual, expected)
 	}
+	if actual, expected := max(source.payloads.Height(), source.payloads.FindLastHeightWithoutAttachments()), manifest.Checkpoint.Height; actual < expected {
+		return fmt.Errorf("%w: the backup's payloads end at height=%d, expected at least %d", durable.ErrCorrupt, actual, expected)
+	}
 	if actual, statement := source.state.Height(), manifest.Statement; statement != nil && actual < statement.LastHeight {
 		return fmt.Errorf("%w: the backup's state ends at height=%d, expected at least %d", durable.ErrCorrupt, actual, statement.LastHeight)
 	}
 	return nil
 }
 
-// revertLedgerRename moves the ledger back to stagingDirectory if a restore was killed between its two renames.
-// No node has used that ledger, because a node first deletes stagingDirectory.
-func revertLedgerRename(stagingDirectory, dataDirectory string) error {
-	hasOnlyStore := func(directory, presentName, absentName string) bool {
-		names, err := vfs.Default.List(directory)
-		return err == nil && slices.Contains(names, presentName) && !slices.Contains(names, absentName)
+// storeNames is the order in which a restore moves its stores to the data directory.
+var storeNames = []string{partynode.LedgerDirectoryName, payload.DirectoryName, partynode.StateDirectoryName}
+
+// revertRenames moves the stores back to stagingDirectory if a restore was killed between its renames.
+// No node has used them, because a node first deletes stagingDirectory.
+func revertRenames(stagingDirectory, dataDirectory string) error {
+	wasMoved := func(name, source, destination string) bool {
+		_, sourceErr := os.Stat(filepath.Join(source, name))
+		_, destinationErr := os.Stat(filepath.Join(destination, name))
+		return errors.Is(sourceErr, os.ErrNotExist) && destinationErr == nil
 	}
-	const ledgerName, stateName = partynode.LedgerDirectoryName, partynode.StateDirectoryName
-	if !hasOnlyStore(stagingDirectory, stateName, ledgerName) || !hasOnlyStore(dataDirectory, ledgerName, stateName) {
+	if !wasMoved(partynode.StateDirectoryName, dataDirectory, stagingDirectory) {
 		return nil
 	}
-	if err := os.Rename(filepath.Join(dataDirectory, ledgerName), filepath.Join(stagingDirectory, ledgerName)); err != nil {
-		return err
+	for _, name := range slices.Backward(storeNames) {
+		if wasMoved(name, stagingDirectory, dataDirectory) {
+			if err := os.Rename(filepath.Join(dataDirectory, name), filepath.Join(stagingDirectory, name)); err != nil {
+				return err
+			}
+		}
 	}
 	return durable.SyncDirectory(vfs.Default, dataDirectory)
 }
@@ -257,21 +272,27 @@ func (copier Copier) openStores(fileSystem vfs.FS, directory, stateName string) 
 		return stores{}, err
 	}
 	ledgerStore := opened.ledger
+	opened.payloads, err = payload.Open(payload.Options{FS: fileSystem, Directory: filepath.Join(directory, payload.DirectoryName), Ledger: ledgerStore})
+	if err != nil {
+		return stores{}, errors.Join(err, ledgerStore.Close())
+	}
 	opened.state, err = state.Open(state.Options{
 		FS: fileSystem, Directory: filepath.Join(directory, stateName), ImportsWithoutSecondaryIndexes: stateName == historyDirectoryName,
 		BeforeSync: func(proof.Height) error { return ledgerStore.Sync() },
 	})
 	if err != nil {
-		return stores{}, errors.Join(err, ledgerStore.Close())
+		return stores{}, errors.Join(err, opened.payloads.Close(), ledgerStore.Close())
 	}
 	return opened, nil
 }
 
 func (source stores) close() error {
-	return errors.Join(source.state.Close(), source.ledger.Sync(), source.ledger.Close())
+	return errors.Join(source.state.Close(), source.payloads.Close(), source.ledger.Sync(), source.ledger.Close())
 }
 
-func (copier Copier) copyStores(ctx context.Context, manifest Manifest, openStream openStreamFunc, directory, stateName string) (summary Summary, err error) {
+func (copier Copier) copyStores(
+	ctx context.Context, manifest Manifest, openStream openStreamFunc, payloads payloadSource, directory, stateName string,
+) (summary Summary, err error) {
 	if err := verifyManifest(copier.Genesis, manifest); err != nil {
 		return Summary{}, err
 	}
@@ -323,6 +344,9 @@ func (copier Copier) copyStores(ctx context.Context, manifest Manifest, openStre
 				return statesync.ReadTransfer(ctx, stream, destination.state, statesync.NewTarget(statement.Statement))
 			})
 		}
+	}
+	if err == nil {
+		err = copier.copyPayloads(ctx, destination, payloads, checkpoint.Height)
 	}
 	if err != nil {
 		return Summary{}, fmt.Errorf("copy to %s: %w", directory, err)

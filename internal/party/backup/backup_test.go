@@ -139,7 +139,7 @@ func TestRestoreDependsOnTheRoleAndOverwritesNothing(t *testing.T) {
 	require.Equal(t, f.summary.LedgerHeight, summary.LedgerHeight)
 	require.Zero(t, summary.StateHeight)
 	_, err = f.RestoreBackup(t.Context(), f.directory, dataDirectory, proof.RoleReplica)
-	require.ErrorContains(t, err, "it holds ledger, state")
+	require.ErrorContains(t, err, "it holds ledger, payloads, state")
 }
 
 func TestRestoreKeepsBackupInsideTheDataDirectory(t *testing.T) {
@@ -200,7 +200,7 @@ func TestRestoreKilledBetweenRenamesCanBeRepeated(t *testing.T) {
 	require.NoError(t, os.Remove(stagedLedger))
 	require.NoError(t, restoreBackup())
 	require.NoDirExists(t, stagingDirectory)
-	require.ErrorContains(t, restoreBackup(), "it holds ledger, state")
+	require.ErrorContains(t, restoreBackup(), "it holds ledger, payloads, state")
 }
 
 func TestEditedRowWithValidChecksumIsNotRestored(t *testing.T) {

@@ -31,7 +31,7 @@ const (
 	historyVersion = 2
 )
 
-// Manifest authenticates a backup. The ledger reaches Checkpoint, and the state reaches Statement, which
+// Manifest authenticates a backup. The ledger and the payloads reach Checkpoint, and the state reaches Statement, which
 // is nil before the first quorum. A restored node replays the heights between them.
 type Manifest struct {
 	proof.Envelope
@@ -47,6 +47,14 @@ func (manifest *Manifest) keepLaterHeights(previous Manifest) {
 	if previous.Statement != nil && (manifest.Statement == nil || previous.Statement.LastHeight > manifest.Statement.LastHeight) {
 		manifest.Statement = previous.Statement
 	}
+}
+
+// getStateHeight returns 0 without a Statement.
+func (manifest Manifest) getStateHeight() proof.Height {
+	if manifest.Statement == nil {
+		return 0
+	}
+	return manifest.Statement.LastHeight
 }
 
 func checkManifestVersion(version uint32) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/party/partynode"
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
 )
 
 // lockFileName is that of node.LockDirectory and of a state's indexes.
@@ -37,7 +38,7 @@ func (copier Copier) openWithoutWriting(directory, stateName, linkDirectory stri
 	if err != nil {
 		return stores{}, err
 	}
-	for _, name := range []string{partynode.LedgerDirectoryName, stateName} {
+	for _, name := range []string{partynode.LedgerDirectoryName, payload.DirectoryName, stateName} {
 		if err := linkFiles(filepath.Join(directory, name), filepath.Join(linkDirectory, name)); err != nil {
 			return stores{}, err
 		}

@@ -12,8 +12,10 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/party/payloadsync"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -32,8 +34,9 @@ const (
 type openStreamFunc func(ctx context.Context, name streamName, first, last proof.Height) (io.ReadCloser, error)
 
 type stores struct {
-	ledger *ledger.Store
-	state  *state.Store
+	ledger   *ledger.Store
+	state    *state.Store
+	payloads *payload.Store
 }
 
 func (source stores) writeStream(ctx context.Context, output io.Writer, name streamName, first, last proof.Height) error {
@@ -82,7 +85,7 @@ func openRemoteStreams(client *apiclient.Client) openStreamFunc {
 }
 
 // Mount serves backups of a running node. getStatement returns the newest quorum statement, or nil.
-func Mount(runtime *node.Runtime, ledgerStore *ledger.Store, stateStore *state.Store, getStatement func() *proof.QuorumStatement) {
+func Mount(runtime *node.Runtime, ledgerStore *ledger.Store, stateStore *state.Store, payloads *payloadsync.Keeper, getStatement func() *proof.QuorumStatement) {
 	runtime.HandleHTTP("GET "+httpPath, httpapi.ScopeBackup, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		statement := getStatement()
 		isStale := runtime.GetStatus().Stale
@@ -103,8 +106,9 @@ func Mount(runtime *node.Runtime, ledgerStore *ledger.Store, stateStore *state.S
 		}
 		httpapi.WriteJSON(response, http.StatusOK, manifest)
 	}))
+	runtime.HandleHTTP("POST "+payloadsPath, httpapi.ScopeBackup, newPayloadHandler(payloads))
 	for _, name := range []streamName{ledgerStream, stateStream} {
-		runtime.HandleHTTP(formatStreamPattern(name), httpapi.ScopeBackup, stores{ledgerStore, stateStore}.newStreamHandler(name, runtime.Logger))
+		runtime.HandleHTTP(formatStreamPattern(name), httpapi.ScopeBackup, stores{ledger: ledgerStore, state: stateStore}.newStreamHandler(name, runtime.Logger))
 	}
 }
 

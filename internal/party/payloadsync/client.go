@@ -78,17 +78,23 @@ type peerReply struct {
 	indexes  []int
 }
 
+func estimateTransferTime(references []payload.Reference) (duration time.Duration) {
+	for _, reference := range references {
+		duration += time.Duration(reference.Length) * time.Second / minBytesPerSecond
+	}
+	return duration
+}
+
 // fetchPayloads asks the peers in waves of doubling size, so that silent ones cost little time. references must fit in one request.
 func (client *client) fetchPayloads(ctx context.Context, references []payload.Reference) (result fetchResult) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	byteCount := 0
 	for _, reference := range references {
-		result.payloads, byteCount = append(result.payloads, payload.Payload{Reference: reference, State: payload.StateMissing}), byteCount+int(reference.Length)
+		result.payloads = append(result.payloads, payload.Payload{Reference: reference, State: payload.StateMissing})
 	}
-	transferTime, peers := time.Duration(byteCount)*time.Second/minBytesPerSecond, client.listPeers()
+	transferTime, peers := estimateTransferTime(references), client.listPeers()
 	replies, pendingCount, waveLength, verifierCount := make(chan peerReply, len(peers)), 0, 1, 0
 	if client.self.Role == proof.RoleVerifier {
 		verifierCount++

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -26,9 +25,6 @@ const (
 	stepInterval = 100 * time.Millisecond
 	// saveInterval bounds the batches that a restart reads again.
 	saveInterval = 5 * time.Second
-	// readTimeout is how long a read of a payload that is not local waits for peers.
-	readTimeout    = 3 * time.Second
-	readRetryDelay = 100 * time.Millisecond
 )
 
 // Keeper owns the payload store of a node of any role.
@@ -50,9 +46,14 @@ type Keeper struct {
 
 // Open opens the store, after any recovery has rewound source, and serves it to peers.
 func Open(runtime *node.Runtime, source *ledger.Store) (*Keeper, error) {
+	// The limit bounds the index in memory, and the disk space that the archive cannot relieve.
+	isLogNode, maxOpenBytes := runtime.Self.Role == proof.RoleLog, int64(256<<20)
+	if isLogNode {
+		maxOpenBytes = 0
+	}
 	store, err := payload.Open(payload.Options{
 		FS: runtime.FS, Directory: runtime.GetDataPath(payload.DirectoryName), Ledger: source, Archive: runtime.Archive,
-		IsLogNode: runtime.Self.Role == proof.RoleLog, AbandonedDirectory: runtime.GetDataPath(integrity.BranchDirectoryName),
+		IsLogNode: isLogNode, MaxOpenBytes: maxOpenBytes, AbandonedDirectory: runtime.GetDataPath(integrity.BranchDirectoryName),
 	})
 	if err != nil {
 		return nil, err
@@ -61,7 +62,7 @@ func Open(runtime *node.Runtime, source *ledger.Store) (*Keeper, error) {
 		Store: store, runtime: runtime, ledger: source, client: client{endpoint: runtime.Endpoint, self: runtime.Self},
 		fetchRequests: make(chan struct{}, 1), damageReports: make(chan proof.Position, 1),
 	}
-	runtime.Endpoint.Handle(Service, NewHandler(func(request []byte) ([]byte, error) { return Answer(request, store.Read) }))
+	runtime.Endpoint.Handle(Service, NewHandler(store.ReadPayloads))
 	runtime.Endpoint.Handle(recordService, keeper.serveRecords)
 	runtime.RegisterCounter("payload_bytes_total", "Bytes of the payloads that the received batches declare.", store.CountAppendedBytes)
 	runtime.RegisterCounter("payload_fetched_bytes_total", "Bytes of payloads that this node has fetched apart from their batches.", keeper.client.fetchedBytes.Load)
@@ -171,37 +172,5 @@ func sendIfEmpty[T any](channel chan<- T, value T) {
 	select {
 	case channel <- value:
 	default:
-	}
-}
-
-// ReadPayload implements payload.Reader.
-func (keeper *Keeper) ReadPayload(ctx context.Context, reference payload.Reference, buffer []byte) ([]byte, error) {
-	content, state := keeper.Read(reference, buffer)
-	if state == payload.StatePresent {
-		return content, nil
-	}
-	return keeper.readFromPeers(ctx, reference, buffer, state)
-}
-
-func (keeper *Keeper) readFromPeers(ctx context.Context, reference payload.Reference, buffer []byte, state payload.State) ([]byte, error) {
-	if state == payload.StateDamaged {
-		sendIfEmpty(keeper.damageReports, reference.Position)
-	}
-	fetchContext, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	for {
-		if fetched := keeper.client.fetchPayloads(fetchContext, []payload.Reference{reference}).payloads[0]; fetched.State == payload.StatePresent {
-			return append(buffer, fetched.Content...), nil
-		}
-		if state == payload.StateLost && ctx.Err() == nil {
-			return nil, fmt.Errorf("%s: %w", reference, payload.ErrLost)
-		}
-		if notify.Sleep(fetchContext, readRetryDelay) != nil {
-			return nil, cmp.Or(ctx.Err(), fmt.Errorf("%s: %w", reference, payload.ErrUnavailable))
-		}
-		var content []byte
-		if content, state = keeper.Read(reference, buffer); state == payload.StatePresent {
-			return content, nil
-		}
 	}
 }

@@ -61,15 +61,10 @@ func (keeper *Keeper) fetchMissingPayloads(ctx context.Context) error {
 // fetchUpTo requests each missing payload once, and returns the lowest height at which one remains missing, or 0.
 func (keeper *Keeper) fetchUpTo(ctx context.Context, lastHeight, overdueHeight proof.Height) (firstFailedHeight proof.Height, _ error) {
 	for after := (payload.Reference{}); ; {
-		missing := keeper.ListMissing(after, lastHeight, maxRequestCount)
+		missing, references := ListRequestable(keeper.Store, after, lastHeight)
 		if len(missing) == 0 {
 			return firstFailedHeight, nil
 		}
-		references := make([]payload.Reference, len(missing))
-		for index := range missing {
-			references[index] = missing[index].Reference
-		}
-		references = references[:CountRequestable(references)]
 		result := keeper.client.fetchPayloads(ctx, references)
 		_, failedIndexes := result.listMissing()
 		var overdue []payload.Missing

@@ -12,7 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/merkle"
 )
 
-// Service is open to every member. A request is the result of EncodeRequest, and its reply that of Answer.
+// Service is open to every member. A request is the result of EncodeRequest, and its reply that of EncodeReply.
 const Service = "payloads/1"
 
 const (
@@ -25,8 +25,19 @@ const (
 	idleTimeout            = time.Minute
 )
 
-// CountRequestable returns the length of the longest prefix of references that fits in one request.
-func CountRequestable(references []payload.Reference) int {
+// ListRequestable returns the next missing payloads of store that fit in one request, as payload.Store.ListMissing does, and their references.
+func ListRequestable(store *payload.Store, after payload.Reference, lastHeight proof.Height) ([]payload.Missing, []payload.Reference) {
+	missing := store.ListMissing(after, lastHeight, maxRequestCount)
+	references := make([]payload.Reference, len(missing))
+	for index := range missing {
+		references[index] = missing[index].Reference
+	}
+	count := countRequestable(references)
+	return missing[:count], references[:count]
+}
+
+// countRequestable returns the length of the longest prefix of references that fits in one request.
+func countRequestable(references []payload.Reference) int {
 	byteCount := 0
 	for index, reference := range references {
 		if byteCount += int(reference.Length); index == maxRequestCount || index > 0 && byteCount > maxRequestBytes {
@@ -55,28 +66,21 @@ func DecodeRequest(request []byte) ([]payload.Reference, error) {
 			Position: proof.Position(reader.ReadUvarint()), Index: reader.ReadUvarint32(), Length: reader.ReadUvarint32(), Hash: proof.ReadHash(&reader),
 		}
 	}
-	if CountRequestable(references) < len(references) {
+	if countRequestable(references) < len(references) {
 		reader.Failf("%d payloads exceed %d bytes", len(references), maxRequestBytes)
 	}
 	return references, reader.Finish()
 }
 
-// Answer returns the reply to a request: for each payload a payload.State, and then the content if that is payload.StatePresent.
-// read is as payload.Store.Read.
-func Answer(request []byte, read func(payload.Reference, []byte) ([]byte, payload.State)) (reply []byte, _ error) {
-	references, err := DecodeRequest(request)
-	if err != nil {
-		return nil, fmt.Errorf("request for payloads: %w", err)
+// EncodeReply returns for each payload its state, and then the content if that is payload.StatePresent.
+func EncodeReply(payloads []payload.Payload) (reply []byte) {
+	for index := range payloads {
+		reply = append(append(reply, byte(payloads[index].State)), payloads[index].Content...)
 	}
-	for _, reference := range references {
-		stateOffset, state := len(reply), payload.StateMissing
-		reply, state = read(reference, append(reply, byte(state)))
-		reply[stateOffset] = byte(state)
-	}
-	return reply, nil
+	return reply
 }
 
-// DecodeReply is the inverse of Answer. It checks each content against its reference.
+// DecodeReply is the inverse of EncodeReply. It checks each content against its reference.
 func DecodeReply(reply []byte, references []payload.Reference) ([]payload.Payload, error) {
 	reader, payloads := canon.NewReader(reply), make([]payload.Payload, len(references))
 	for index, reference := range references {
@@ -91,19 +95,19 @@ func DecodeReply(reply []byte, references []payload.Reference) ([]payload.Payloa
 	return payloads, reader.Finish()
 }
 
-// NewHandler returns the handler of Service. answer maps a request to its reply.
-func NewHandler(answer func(request []byte) ([]byte, error)) transport.Handler {
+// NewHandler returns the handler of Service. readPayloads returns a payload for each reference.
+func NewHandler(readPayloads func([]payload.Reference) []payload.Payload) transport.Handler {
 	return func(_ context.Context, conn *transport.Conn) error {
 		for {
 			_, request, err := conn.Receive(idleTimeout)
 			if err != nil {
 				return err
 			}
-			reply, err := answer(request)
-			if err == nil {
-				err = conn.Send(frameReply, reply)
-			}
+			references, err := DecodeRequest(request)
 			if err != nil {
+				return fmt.Errorf("request for payloads: %w", err)
+			}
+			if err := conn.Send(frameReply, EncodeReply(readPayloads(references))); err != nil {
 				return err
 			}
 		}

@@ -158,7 +158,7 @@ func (keeper *Keeper) fetchIntoSlots(ctx context.Context, slots []*payload.Paylo
 		references[index] = slot.Reference
 	}
 	for isConclusive = true; len(slots) > 0; {
-		count := CountRequestable(references)
+		count := countRequestable(references)
 		result := keeper.client.fetchPayloads(ctx, references[:count])
 		for index, fetched := range result.payloads {
 			if fetched.State == payload.StatePresent {

@@ -102,7 +102,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	runtime.HandleHTTP("GET "+changefeed.Path, httpapi.ScopeFeed, changefeed.NewHandler(r))
 	r.partyNode.Tokens.Mount(r)
 	r.mountAccountCopy()
-	backup.Mount(runtime, r.Ledger(), r.Store(), r.verifier.GetQuorumStatement)
+	backup.Mount(runtime, r.Ledger(), r.Store(), r.partyNode.Payloads, r.verifier.GetQuorumStatement)
 	runtime.SetStatusSource(r.getStatus)
 	return r.run(ctx)
 }

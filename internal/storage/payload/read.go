@@ -32,6 +32,16 @@ func (store *Store) Read(reference Reference, buffer []byte) ([]byte, State) {
 	return readSlot(segment.file.File, offset, &reference, buffer)
 }
 
+// ReadPayloads returns the result of Read for each reference.
+func (store *Store) ReadPayloads(references []Reference) []Payload {
+	payloads := make([]Payload, len(references))
+	for index, reference := range references {
+		payloads[index].Reference = reference
+		payloads[index].Content, payloads[index].State = store.Read(reference, nil)
+	}
+	return payloads
+}
+
 // findOpenSegment returns nil if position precedes the open segments. It requires indexMutex or writeMutex.
 func (store *Store) findOpenSegment(position proof.Position) *openSegment {
 	for _, segment := range slices.Backward(store.open) {

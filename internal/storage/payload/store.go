@@ -23,9 +23,8 @@ import (
 const DirectoryName = "payloads"
 
 const (
-	defaultSegmentBytes = 16 << 20
-	// maxOpenSegments bounds the index in memory, and the local disk space that the archive cannot relieve.
-	maxOpenSegments = 16
+	// The size at which a segment ends starts at minSegmentBytes, and doubles with every second one. So a small store has small files.
+	minSegmentBytes, defaultMaxSegmentBytes = 16 << 10, 16 << 20
 	// maxLogSegmentAge lets a log node delete a segment soon after its oldest payload has expired.
 	maxLogSegmentAge = 5 * time.Minute
 	// A log node writes zeroFillBytes ahead of records of at most maxSmallRecordBytes, because a sync takes longer if the file has grown.
@@ -43,9 +42,11 @@ type Options struct {
 	Ledger *ledger.Store
 	// Archive holds the segments that MoveToArchive has moved. It may be nil if there are none.
 	Archive *archive.Archive
-	// SegmentBytes is the size at which a segment ends. Nodes share archive objects only if it is equal. Default: 16 MiB.
-	SegmentBytes int64
-	// IsLogNode says that Sync follows nearly every Append, and that the store never falls behind its ledger.
+	// MaxSegmentBytes bounds the size at which a segment ends. Nodes share archive objects only if it is equal. Default: 16 MiB.
+	MaxSegmentBytes int64
+	// MaxOpenBytes, unless it is 0, is the size of the open segments at which the store takes no further record. It must exceed that of one.
+	MaxOpenBytes int64
+	// IsLogNode says that Sync follows nearly every append, and that old segments are deleted.
 	IsLogNode bool
 	// AbandonedDirectory, if set, receives the records of the batches that a recovery has removed from Ledger.
 	AbandonedDirectory string
@@ -86,7 +87,7 @@ type Store struct {
 
 // Open opens or creates a store. Everything that it recovers is durable on return. Its Height can be below that of the ledger.
 func Open(options Options) (*Store, error) {
-	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
+	options.MaxSegmentBytes = cmp.Or(options.MaxSegmentBytes, defaultMaxSegmentBytes)
 	store := &Store{options: options}
 	store.lifetime, store.endLifetime = context.WithCancelCause(context.Background())
 	store.finished.Store(new([]*finishedSegment))
@@ -151,8 +152,8 @@ func (store *Store) getPath(name string) string {
 	return store.options.FS.PathJoin(store.options.Directory, name)
 }
 
-// AppendBatch adds the payloads of the batch at Height+1, without syncing them. It ignores any other batch. Except on a
-// log node it also does so while too many segments are open, so the store falls behind its ledger until they are finished.
+// AppendBatch adds the payloads of the batch at Height+1, without syncing them. It ignores any other batch. It also does so
+// without HasRoom, and the store then falls behind its ledger until a segment is finished.
 func (store *Store) AppendBatch(batch *proof.Batch) error {
 	record, _ := NewRecord(batch)
 	return store.appendRecord(batch.Header.Height-1, batch.Header.Height, &record, batch.Header.Timestamp)
@@ -175,7 +176,7 @@ func (store *Store) appendRecord(afterHeight, lastHeight proof.Height, record *R
 		return store.Err()
 	}
 	if len(record.Payloads) > 0 {
-		if !store.options.IsLogNode && !store.HasRoom() {
+		if !store.HasRoom() {
 			return nil
 		}
 		if err := store.recordFailure(store.writeRecord(record, timestamp)); err != nil {
@@ -187,11 +188,15 @@ func (store *Store) appendRecord(afterHeight, lastHeight proof.Height, record *R
 	return nil
 }
 
-// HasRoom reports whether few enough segments are open for a party node's store to take another record.
+// HasRoom reports whether the open segments are small enough for the store to take another record.
 func (store *Store) HasRoom() bool {
 	store.indexMutex.RLock()
 	defer store.indexMutex.RUnlock()
-	return len(store.open) < maxOpenSegments || len(store.open) == maxOpenSegments && store.open[maxOpenSegments-1].getSize() < store.options.SegmentBytes
+	var openBytes int64
+	for _, segment := range store.open {
+		openBytes += segment.getSize()
+	}
+	return store.options.MaxOpenBytes == 0 || openBytes < store.options.MaxOpenBytes
 }
 
 // HasSegments reports whether the store has any record.
@@ -227,8 +232,10 @@ func (store *Store) needsNewSegment(timestamp proof.Timestamp) bool {
 	if len(store.open) == 0 {
 		return true
 	}
-	last := store.open[len(store.open)-1]
-	return last.getSize() >= store.options.SegmentBytes || store.options.IsLogNode && timestamp > last.firstTimestamp.Add(maxLogSegmentAge)
+	const maxDoublingCount = 20
+	last, segmentCount := store.open[len(store.open)-1], len(store.open)+len(*store.finished.Load())
+	maxBytes := min(minSegmentBytes<<min(segmentCount/2, maxDoublingCount), store.options.MaxSegmentBytes)
+	return last.getSize() >= maxBytes || store.options.IsLogNode && timestamp > last.firstTimestamp.Add(maxLogSegmentAge)
 }
 
 func (store *Store) writeRecord(record *Record, timestamp proof.Timestamp) error {

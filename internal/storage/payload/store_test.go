@@ -40,7 +40,10 @@ func newTestNode(t testing.TB, seed uint64, isLogNode bool) *testNode {
 	require.NoError(t, err)
 	node.options = payload.Options{
 		FS: node.disk, Directory: "/payloads", Ledger: ledgertest.OpenStore(t, prooftest.NewGenesis(3, 1, 3)), Archive: sealed,
-		SegmentBytes: 4 << 10, IsLogNode: isLogNode, AbandonedDirectory: "/branches",
+		MaxSegmentBytes: 4 << 10, IsLogNode: isLogNode, AbandonedDirectory: "/branches",
+	}
+	if !isLogNode {
+		node.options.MaxOpenBytes = 64 << 10
 	}
 	node.openStore()
 	t.Cleanup(func() { require.NoError(t, node.Close()) })
