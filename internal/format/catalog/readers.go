@@ -49,7 +49,7 @@ func ReadReaderKey(get Getter, party proof.PartyID, number uint32) (ReaderKey, e
 	return ReaderKey{values[2].Bytes(), values[3].Bytes()}, err
 }
 
-// ReaderKeyOverlap is the least time between two keys of a party, and the time for which the older one stays current.
+// ReaderKeyOverlap is the time for which a key stays current beside its successor, and in which no third one may follow.
 // So a party cannot abort the writes that name it by publishing keys. It is part of the format.
 const ReaderKeyOverlap = time.Minute
 
@@ -61,7 +61,7 @@ type NewestReaderKey struct {
 
 // AllowsSuccessor reports whether the party may publish another key at the given ledger time.
 func (key NewestReaderKey) AllowsSuccessor(now proof.Timestamp) bool {
-	return key.Number == 0 || now >= key.Time.Add(ReaderKeyOverlap)
+	return key.Number <= 1 || now >= key.Time.Add(ReaderKeyOverlap)
 }
 
 // IsCurrent reports whether a set may use the party's key with the given number at the given ledger time.

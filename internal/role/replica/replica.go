@@ -28,6 +28,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/txn/keyring"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -52,7 +53,10 @@ type replica struct {
 	receipts      receiptCache
 	contention    contention.Tracker
 	scheduler     *contention.Scheduler
-	slowCommits   slowCommitTimer
+	keyring       *keyring.Keyring
+	// yieldedKeyNumber is the last reader key that this node has left to a sibling to publish.
+	yieldedKeyNumber uint32
+	slowCommits      slowCommitTimer
 
 	applied        atomic.Pointer[appliedState]
 	appliedChanged notify.Signal
@@ -85,6 +89,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	r.outcomes = &outcomeResolver{replica: r, expiryBounds: map[proof.Hash]proof.Timestamp{}}
 
 	r.Allocator = autoincrement.NewAllocator(ledgerCounters{r})
+	r.keyring = r.partyNode.NewKeyring(r.newSecretCipher(), r.commitKeyCommand)
 	r.verifier = r.partyNode.Verifier
 	r.submitter = newSubmitter(runtime, r.getQueueDelay)
 	r.leases = lease.NewClient(runtime.Endpoint, r.submitter.log.GetLeader)
@@ -115,7 +120,7 @@ func (r *replica) run(ctx context.Context) error {
 	group.Go(func() error { return r.partyNode.Run(workerContext, r.observeBatch) })
 	group.Go(func() error { return r.partyNode.ReportReplay(workerContext, r.submitter.log) })
 	for _, worker := range []func(context.Context) error{
-		r.submitter.log.Run, r.submitter.run, r.submitter.slotted.run, r.siblings.Run, r.leases.Run, r.driveSchemaJobs, r.releaseReads,
+		r.submitter.log.Run, r.submitter.run, r.submitter.slotted.run, r.siblings.Run, r.leases.Run, r.driveSchemaJobs, r.maintainReaderKey, r.releaseReads,
 	} {
 		group.Go(func() error { return worker(workerContext) })
 	}

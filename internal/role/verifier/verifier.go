@@ -21,6 +21,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/party/partynode"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/role/verifier/console"
+	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -121,6 +122,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 
 	prover := audit.NewProver(audit.Source{
 		Ledger: source.Ledger, State: source.State, KeyIndex: keyIndex, GetStatement: verifier.getProvableStatement,
+		Keyring:      source.NewKeyring(requestrecord.NewCipher(runtime.Self.Party, runtime.PartySecret), nil),
 		RequestBatch: func() { submitter.requestSubmission(proof.Hash{}) },
 	})
 	defer prover.Close()

@@ -18,6 +18,9 @@ func (c Cipher) EncryptValue(name string, value []byte) []byte {
 	return newAEAD(c.rootKey, valueLabelPrefix+name).Seal(nil, nil, value, nil)
 }
 
+// GetFingerprint returns a public value that is equal exactly for the ciphers of one secret.
+func (c Cipher) GetFingerprint() []byte { return deriveKey(c.rootKey, "fingerprint") }
+
 // DecryptValue is the inverse of EncryptValue.
 func (c Cipher) DecryptValue(get catalog.Getter, name string, encrypted []byte) ([]byte, error) {
 	rootKeys, err := c.readRootKeys(get)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay"
@@ -153,7 +152,6 @@ func TestReplayRefusesBadSetsAndKeys(t *testing.T) {
 	m.RequireCommitted(m.commitWrites(3, attachments, m.buildInsert(newOffer(1, "party2", "party3", 0), table.Cell{ReaderSet: unwrapped.AffectedRows})))
 	m.requireReaders(1, keyring.Invalid.String(), 2, 3)
 
-	m.Now = m.Now.Add(catalog.ReaderKeyOverlap)
 	m.RequireCommitted(m.RunCommands(4, txbody.PublishReaderKey{KeyNumber: 2, PublicKey: slices.Repeat([]byte{0xff}, confidential.PublicKeyLength)}))
 	m.insertRow(2, newOffer(2, "party2", "party4", 7))
 	require.Equal(t, `[7 "secret terms"]`, m.readText(m.begin(2), 2), "an unusable key must not stop the other readers")

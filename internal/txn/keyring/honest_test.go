@@ -141,10 +141,9 @@ func TestRotationKeepsOldValuesAndHidesNewOnesFromTheOldSecret(t *testing.T) {
 	require.NoError(t, err)
 	require.False(t, hasOwnSecret)
 
-	require.ErrorContains(t, m.keyrings[3].PublishKey(t.Context(), 2), replay.DetailReaderKey)
-	m.Now = m.Now.Add(catalog.ReaderKeyOverlap)
-	require.ErrorContains(t, m.keyrings[3].PublishKey(t.Context(), 3), replay.DetailReaderKey)
+	require.ErrorContains(t, m.keyrings[3].PublishKey(t.Context(), 3), replay.DetailReaderKey, "a skipped number")
 	require.NoError(t, m.keyrings[3].PublishKey(t.Context(), 2))
+	require.ErrorContains(t, m.keyrings[3].PublishKey(t.Context(), 3), replay.DetailReaderKey, "within the overlap")
 	m.RequireCommitted(m.commit(2, early))
 	m.Now = m.Now.Add(catalog.ReaderKeyOverlap)
 	requireAbort(t, proof.OutcomeConflict, replay.DetailReaderKey, m.CommitTransaction(lateTransaction).Outcome)

@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
+	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
+	"github.com/vinterhall/vinterdb/internal/txn/keyring"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// readerKeyCheckInterval is the time between two attempts while the party lacks a key under this node's secret.
+const readerKeyCheckInterval = time.Second
+
+// Keyring implements engine.Node.
+func (r *replica) Keyring() *keyring.Keyring { return r.keyring }
+
+// commitKeyCommand is keyring.Config.CommitCommand. A statement waits for it, and must not take its outcome for its own.
+func (r *replica) commitKeyCommand(ctx context.Context, command txbody.Command) (uint64, error) {
+	affectedRows, err := r.commitCommand(ctx, command)
+	if abort, isAbort := errors.AsType[systemAbortError](err); isAbort {
+		err = clienterror.NewAbort(r.Store(), abort.outcome, abort.position, nil, nil)
+	}
+	return affectedRows, clienterror.ConvertInternalFailure(ctx, "the creation of a key for the readers", err)
+}
+
+func (r *replica) newSecretCipher() requestrecord.Cipher {
+	return requestrecord.NewCipher(r.Party(), r.runtime.PartySecret)
+}
+
+// maintainReaderKey publishes the party's first reader key, and another one after a rotation of its secret. It costs nothing
+// once the newest key is under this node's secret, because a successor needs this node to report another one.
+func (r *replica) maintainReaderKey(ctx context.Context) error {
+	for r.waitUntil(ctx, r.canPublishReaderKey) == nil {
+		isCurrent, err := r.updateReaderKey(ctx)
+		if isCurrent {
+			return nil
+		} else if err != nil && ctx.Err() == nil {
+			r.runtime.Logger.Info("could not publish a reader key; retrying unless a sibling has", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(readerKeyCheckInterval):
+		}
+	}
+	return nil
+}
+
+func (r *replica) canPublishReaderKey() bool {
+	current := r.applied.Load()
+	return current.membership.Rules().HasConfidentialColumns() && !r.isStale(current)
+}
+
+// updateReaderKey reports whether the newest key is under this node's secret, and otherwise works toward that.
+func (r *replica) updateReaderKey(ctx context.Context) (isCurrent bool, _ error) {
+	newest, hasOwnSecret, err := r.keyring.GetNewestKey(ctx)
+	if err != nil {
+		return false, err
+	} else if hasOwnSecret {
+		return true, r.reportSecret(ctx, nil)
+	} else if newest.Number == 0 {
+		return r.publishReaderKey(ctx, 1)
+	}
+	// A sibling that still has the old secret could not read the values of the new key.
+	fingerprint := r.newSecretCipher().GetFingerprint()
+	if err := r.reportSecret(ctx, fingerprint); err != nil {
+		return false, err
+	}
+	for _, member := range r.applied.Load().replicas {
+		if reported, err := r.readSecretReport(member.ID); err != nil || !bytes.Equal(reported, fingerprint) {
+			return false, err
+		}
+	}
+	if !newest.AllowsSuccessor(proof.NewTimestamp(r.runtime.Now())) {
+		return false, nil
+	}
+	isPublished, err := r.publishReaderKey(ctx, newest.Number+1)
+	if isPublished {
+		err = r.reportSecret(ctx, nil)
+	}
+	return isPublished, err
+}
+
+// publishReaderKey lets the siblings go in the order of their IDs, so that usually only one submits a key.
+func (r *replica) publishReaderKey(ctx context.Context, number uint32) (isPublished bool, _ error) {
+	if r.applied.Load().replicas[0].ID != r.runtime.Self.ID && r.yieldedKeyNumber != number {
+		r.yieldedKeyNumber = number
+		return false, nil
+	}
+	if err := r.keyring.PublishKey(ctx, number); err != nil {
+		return false, err
+	}
+	r.runtime.Logger.Info("published the party's reader key", "key_number", number)
+	return true, nil
+}
+
+func formatSecretReportName(id proof.NodeID) string { return fmt.Sprintf("party_secret/%d", id) }
+
+func (r *replica) readSecretReport(id proof.NodeID) ([]byte, error) {
+	return catalog.ReadPartyRecord(r.Store().Snapshot().GetData, r.Party(), formatSecretReportName(id))
+}
+
+// reportSecret sets the fingerprint of the secret for which this node awaits a key, or removes it if that is nil.
+func (r *replica) reportSecret(ctx context.Context, fingerprint []byte) error {
+	if reported, err := r.readSecretReport(r.runtime.Self.ID); err != nil || bytes.Equal(reported, fingerprint) {
+		return err
+	}
+	if fingerprint != nil {
+		r.runtime.Logger.Warn("the party's reader key is under another party secret; a new key follows once all its replica nodes have this node's")
+	}
+	return r.WritePartyRecord(ctx, formatSecretReportName(r.runtime.Self.ID), fingerprint)
+}
