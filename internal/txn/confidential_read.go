@@ -79,7 +79,7 @@ func (transaction *Transaction) openCell(values []table.Value, schema *table.Sch
 
 var errUndoneCell = errors.New("the confidential value belongs to a write that is not in this transaction")
 
-// decryptCell sets Hash and LastColumn if cell is one that the transaction has written.
+// decryptCell sets LastColumn if cell is one that the transaction has written.
 func (transaction *Transaction) decryptCell(cell *table.Cell) (keyring.Opened, error) {
 	if cell.Position != 0 {
 		return transaction.keyring.Open(transaction.snapshot.GetContext(), cell)
@@ -87,6 +87,6 @@ func (transaction *Transaction) decryptCell(cell *table.Cell) (keyring.Opened, e
 		return keyring.Opened{}, errUndoneCell
 	}
 	own := &transaction.payloads[cell.Index]
-	cell.Hash, cell.LastColumn = own.attachment.Hash, table.MaxColumnID
+	cell.LastColumn = table.MaxColumnID
 	return own.Opened, nil
 }

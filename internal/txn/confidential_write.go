@@ -101,10 +101,10 @@ func (transaction *Transaction) writeCell(write *bufferedWrite, change *policy.R
 		own := ownPayload{write: write}
 		own.Plaintext = confidential.AppendPlaintext(make([]byte, 0, initialScratchBytes), change.Schema, change.Rule, change.NewValues)
 		own.attachment, own.Key = transaction.keyring.Encrypt(own.Plaintext)
-		cell.PayloadReference = table.PayloadReference{PayloadID: table.PayloadID{Index: uint32(len(transaction.payloads))}, Hash: own.attachment.Hash}
+		cell.PayloadReference = table.PayloadReference{PayloadID: table.PayloadID{Index: uint32(len(transaction.payloads))}}
 		transaction.payloads, write.payloadBytes, keptKey = append(transaction.payloads, own), write.payloadBytes+own.countBytes(), &own.Key
 	}
-	cell.WrappedKey = set.WrapKey(*keptKey, &cell.Hash)
+	cell.WrappedKey = set.WrapKey(*keptKey)
 	const typicalCellBytes = 48
 	change.NewValues[change.Schema.GetOrdinal(change.Rule.CellColumn)] = table.NewBytes(cell.AppendEncoding(make([]byte, 0, typicalCellBytes)))
 	return nil

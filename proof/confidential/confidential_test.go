@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/hkdf"
 	"crypto/sha256"
-	"crypto/sha3"
 	"crypto/sha512"
 	"encoding/hex"
 	"math"
@@ -46,23 +45,15 @@ func TestKeyDerivationIsHKDFExpand(t *testing.T) {
 	}
 }
 
-// The expected hash is that of the specification's accumulated test with 10,000 iterations.
-func TestKeyWrapIsXAES256GCM(t *testing.T) {
-	random, results := sha3.NewSHAKE128(), sha3.NewSHAKE128()
-	readBytes := func(length int) []byte {
-		content := make([]byte, length)
-		random.Read(content)
-		return content
+// The values are those of RFC 3394, section 4.3.
+func TestKeyWrapIsAESKeyWrap(t *testing.T) {
+	var wrappingKey [SetKeyLength]byte
+	var key PayloadKey
+	for index := range wrappingKey {
+		wrappingKey[index], key[index%len(key)] = byte(index), byte(index%len(key)*0x11)
 	}
-	for range 10_000 {
-		setKey := NewSetKey([SetKeyLength]byte(readBytes(SetKeyLength)))
-		aead, nonce := setKey.deriveAEAD(&wrapBuffers{nonce: [extendedNonceLength]byte(readBytes(extendedNonceLength))})
-		plaintext := readBytes(int(readBytes(1)[0]))
-		results.Write(aead.Seal(nil, nonce, plaintext, readBytes(int(readBytes(1)[0]))))
-	}
-	actual := make([]byte, 32)
-	results.Read(actual)
-	require.Equal(t, "e6b9edf2df6cec60c8cbd864e2211b597fb69a529160cd040d56c0c210081939", hex.EncodeToString(actual))
+	actual := NewSetKey(wrappingKey).WrapKey(key)
+	require.Equal(t, "64e8c3f9ce0f5ba263e9777905818a2a93c8191e7d6e8ae7", hex.EncodeToString(actual[:]))
 }
 
 func TestPayloadOpensOnlyUnchangedWithItsKeyAndAuthor(t *testing.T) {
@@ -94,7 +85,7 @@ func TestPayloadOpensOnlyUnchangedWithItsKeyAndAuthor(t *testing.T) {
 	}
 }
 
-func TestWrappedKeysAreBoundToTheirSetAndPayload(t *testing.T) {
+func TestWrappedKeysAreBoundToTheirSet(t *testing.T) {
 	privateKey, members := GeneratePrivateKey(), []SetMember{{Party: 1, KeyNumber: 1}, {Party: 2, KeyNumber: 1}}
 	context, publicKey := NewSetContext([32]byte{1}, 1, members), privateKey.DerivePublicKey()
 	require.Len(t, publicKey, PublicKeyLength)
@@ -108,14 +99,12 @@ func TestWrappedKeysAreBoundToTheirSetAndPayload(t *testing.T) {
 	require.Empty(t, context.WrapSetKey([SetKeyLength]byte{5}, bytes.Repeat([]byte{0xff}, PublicKeyLength)))
 	require.Empty(t, context.WrapSetKey([SetKeyLength]byte{5}, make([]byte, PublicKeyLength)))
 
-	expected, hash := PayloadKey{3}, [32]byte{4}
-	wrappedKey := NewSetKey([SetKeyLength]byte{5}).WrapKey(expected, &hash)
-	actual, isValid := setKey.UnwrapKey(&wrappedKey, &hash)
+	expected := PayloadKey{3}
+	wrappedKey := NewSetKey([SetKeyLength]byte{5}).WrapKey(expected)
+	actual, isValid := setKey.UnwrapKey(&wrappedKey)
 	require.True(t, isValid)
 	require.Equal(t, expected, actual)
-	_, isValid = setKey.UnwrapKey(&wrappedKey, &[32]byte{6})
-	require.False(t, isValid)
-	_, isValid = PublicSetKey.UnwrapKey(&wrappedKey, &hash)
+	_, isValid = PublicSetKey.UnwrapKey(&wrappedKey)
 	require.False(t, isValid)
 }
 
@@ -177,13 +166,13 @@ func BenchmarkPayload(b *testing.B) {
 	plaintext := AppendPlaintext(nil, schema, rule, values)
 	payload, key := authorship.Encrypt(plaintext)
 	hash := sha256.Sum256(payload)
-	wrappedKey := setKey.WrapKey(key, &hash)
+	wrappedKey := setKey.WrapKey(key)
 	for name, run := range map[string]func(){
 		"derive":  func() { deriveMessageKeys(&key, payload[:SaltLength], hash[:]) },
 		"hkdf":    func() { _, _ = hkdf.Expand(sha512.New, key[:], infoPrefix+string(payload[:56]), sha512.Size) },
 		"encrypt": func() { authorship.Encrypt(plaintext) },
 		"decrypt": func() { _, _ = authorship.Decrypt(payload, key) },
-		"unwrap":  func() { setKey.UnwrapKey(&wrappedKey, &hash) },
+		"unwrap":  func() { setKey.UnwrapKey(&wrappedKey) },
 		"decode":  func() { _ = DecodePlaintext(values, schema, rule, 9, plaintext) },
 	} {
 		b.Run(name, func(b *testing.B) {

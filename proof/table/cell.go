@@ -8,7 +8,7 @@ import (
 )
 
 // WrappedKeyLength is the length of a payload's key after its encryption under the key of a reader set.
-const WrappedKeyLength = 32
+const WrappedKeyLength = 24
 
 // PayloadID identifies a payload by the transaction that attached it, and its index among that transaction's attachments.
 // In a transaction's body, Position 0 means that transaction.

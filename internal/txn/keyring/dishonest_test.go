@@ -123,7 +123,7 @@ func TestBadPayloadsAndWrapsAreErrorsOfTheirRow(t *testing.T) {
 		wrongKey, encrypt(nil), encrypt([]byte{0xff}),
 		encrypt(confidential.AppendPlaintext(nil, schema, &schema.Policy.ConfidentialRules[0], wrongType)),
 	} {
-		cell := table.Cell{ReaderSet: uint64(set.ID), WrappedKey: set.WrapKey(bad.key, (*[32]byte)(&bad.attachment.Hash))}
+		cell := table.Cell{ReaderSet: uint64(set.ID), WrappedKey: set.WrapKey(bad.key)}
 		m.RequireCommitted(m.commitWrites(3, []proof.Attachment{bad.attachment}, m.buildInsert(newOffer(id, "party2", "party3", 0), cell)))
 		m.requireReaders(id, keyring.Invalid.String(), 2, 3)
 		m.updateRow(2, id, assignments{priceColumn: 1, termsColumn: nil})

@@ -92,7 +92,7 @@ func (keyring *Keyring) unwrapKey(ctx context.Context, cell *table.Cell) (key co
 	if err != nil {
 		return key, err
 	} else if setKey != nil {
-		if key, isValid := setKey.UnwrapKey(&cell.WrappedKey, &cell.Hash); isValid {
+		if key, isValid := setKey.UnwrapKey(&cell.WrappedKey); isValid {
 			return key, nil
 		}
 	}
