@@ -185,6 +185,9 @@ func (loader slotLoader) searchGroup(slots []keySlot) {
 		if slot.table != counts.table {
 			counts = loader.base.getCounts(slot.table.id)
 		}
+		if hinted := uint64(slot.hint.index); slot.hint.isSet && slot.table.bitmap.IsLoaded(hinted) {
+			slot.hint.isSet, _ = slot.table.bitmap.IsSet(hinted) // The hint of a hot row is mostly outdated.
+		}
 		switch {
 		case slot.hint.isSet:
 			records.AddRecord(slot.table.log, uint64(slot.hint.index))

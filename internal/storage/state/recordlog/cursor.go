@@ -78,6 +78,14 @@ func (cursor *Cursor) seekInRecords(index uint64) error {
 	if index-index%GroupLength+GroupLength == cursor.log.damagedGroupEnd.Load() {
 		return errAwaitsRepair
 	}
+	if cursor.segment == nil && cursor.nextIndex == index && index > 0 {
+		return nil
+	}
+	if offset, isKnown := cursor.log.recent.findPage(index).getOffset(index); isKnown {
+		cursor.reader, cursor.nextIndex, cursor.segment = cursor.log.records.NewReader(offset), index, nil
+		cursor.reader.IsCacheOnly = cursor.IsCacheOnly
+		return cursor.reader.PrefetchBytes(typicalRecordBytes, typicalRecordBytes)
+	}
 	indexWithOffset := index - index%recordsPerOffset
 	if cursor.segment != nil || cursor.nextIndex == 0 || cursor.nextIndex < indexWithOffset || cursor.nextIndex > index {
 		offset, groupBytes, err := cursor.locateGroup(indexWithOffset)

@@ -139,6 +139,7 @@ type Log struct {
 	hashPayload            func(payload []byte) merkle.Hash
 	records, offsets, tree *appendfile.File
 	encoder                encoder
+	recent                 recentOffsets
 	// damagedGroupEnd is the end index of a group that failed a scrub and must not be read, or 0.
 	damagedGroupEnd atomic.Uint64
 }
@@ -187,6 +188,7 @@ func (log *Log) Append(payload []byte) error { return log.AppendRecord(Record{Pa
 func (log *Log) AppendRecord(record Record) error {
 	encoder := &log.encoder
 	encoder.clearBuffers()
+	log.recent.addRecord(encoder.extent.RecordCount(), encoder.extent.RecordBytes)
 	encoder.addRecord(log.encodeRecord(record, true), log.hashPayload(record.Payload))
 	return errors.Join(log.records.Append(encoder.records), log.offsets.Append(encoder.offsets), log.tree.Append(encoder.tree))
 }
@@ -195,6 +197,7 @@ func (log *Log) AppendRecord(record Record) error {
 func (log *Log) AppendUnhashed(record Record) (err error) {
 	encoder := &log.encoder
 	encoder.clearBuffers()
+	log.recent.addRecord(encoder.extent.RecordCount()+encoder.unhashedCount, encoder.extent.RecordBytes)
 	encoder.addUnhashedRecord(log.encodeRecord(record, true))
 	if err = log.records.Append(encoder.records); err == nil && len(encoder.offsets) > 0 {
 		err = log.offsets.Append(encoder.offsets)
@@ -254,6 +257,7 @@ func (log *Log) UnloadTails() {
 	log.records.UnloadTail()
 	log.offsets.UnloadTail()
 	log.tree.UnloadTail()
+	log.recent.pages.Store(nil)
 }
 
 // ReadNode implements merkle.NodeReader. The caller must check that the node is complete. Of the nodes within

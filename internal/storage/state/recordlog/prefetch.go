@@ -22,28 +22,37 @@ func (prefetcher *Prefetcher) AddRecord(log *Log, index uint64) {
 	prefetcher.recordCount++
 }
 
+const typicalRecordBytes = 128
+
 // estimateSeekBytes guesses the distance from the nearest stored offset to the end of the record at index.
-func estimateSeekBytes(index uint64) int {
-	const typicalRecordBytes = 128
-	return int(index%recordsPerOffset+1) * typicalRecordBytes
-}
+func estimateSeekBytes(index uint64) int { return int(index%recordsPerOffset+1) * typicalRecordBytes }
 
 // LoadRecords prefetches the added records, with those that a Cursor skips to reach them, and empties the
 // Prefetcher.
 func (prefetcher *Prefetcher) LoadRecords() {
-	var buffer [cpucache.GroupLength]appendfile.Span
-	spans := buffer[:prefetcher.recordCount]
-	for number := range spans {
-		offset := prefetcher.indexes[number] / recordsPerOffset * offsetSize
-		spans[number] = appendfile.Span{File: prefetcher.logs[number].offsets, Offset: offset, Length: offsetSize}
-	}
-	appendfile.PrefetchSpans(spans)
-	recordSpans := spans[:0]
-	for number := range spans {
-		if data := spans[number].Data; len(data) == offsetSize {
-			length := estimateSeekBytes(prefetcher.indexes[number])
-			recordSpans = append(recordSpans, appendfile.Span{File: prefetcher.logs[number].records, Offset: binary.BigEndian.Uint64(data), Length: length})
+	var offsetBuffer, recordBuffer [cpucache.GroupLength]appendfile.Span
+	var pages [cpucache.GroupLength]*offsetPage
+	logs, offsetSpans, recordSpans := prefetcher.logs[:prefetcher.recordCount], offsetBuffer[:0], recordBuffer[:0]
+	for number, log := range logs {
+		index := prefetcher.indexes[number]
+		if pages[number] = log.recent.findPage(index); pages[number] != nil {
+			cpucache.PrefetchValue(&pages[number].distances[index%offsetPageLength])
+		} else {
+			offsetSpans = append(offsetSpans, appendfile.Span{File: log.offsets, Offset: index / recordsPerOffset * offsetSize, Length: offsetSize})
 		}
+	}
+	appendfile.PrefetchSpans(offsetSpans)
+	for number, log := range logs {
+		index := prefetcher.indexes[number]
+		if pages[number] != nil {
+			offset, _ := pages[number].getOffset(index)
+			recordSpans = append(recordSpans, appendfile.Span{File: log.records, Offset: offset, Length: typicalRecordBytes})
+			continue
+		}
+		if data := offsetSpans[0].Data; len(data) == offsetSize {
+			recordSpans = append(recordSpans, appendfile.Span{File: log.records, Offset: binary.BigEndian.Uint64(data), Length: estimateSeekBytes(index)})
+		}
+		offsetSpans = offsetSpans[1:]
 	}
 	appendfile.PrefetchSpans(recordSpans)
 	prefetcher.recordCount = 0
