@@ -63,9 +63,9 @@ type preparedBody struct {
 	firstTask int
 }
 
-// minSubmissionsPerWorker keeps small batches on the calling goroutine. Waking a thread costs about as much as
-// two signature checks.
-const minSubmissionsPerWorker = 2 * signature.GroupLength
+// Each of these is about half a millisecond of work. That keeps a usual batch on
+// the calling goroutine, because waking a thread and moving the results to the executor's core cost more than they save.
+const minSubmissionsPerWorker, minTransactionsPerWorker = 64, 256
 
 // Prepare verifies the signatures of a batch, decodes its bodies and starts to prefetch its rows. membership is the one in force at
 // the batch's height. No result depends on the state that Prepare reads: it may run
@@ -82,10 +82,12 @@ func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Mem
 	// This counts submissions, not workers: on a busy node a worker may not start before all are done.
 	var pendingSubmissions sync.WaitGroup
 	pendingSubmissions.Add(len(batch.Submissions))
+	decoderCount := max(1, min(workerCount, len(batch.Submissions), max(len(batch.Submissions)/minSubmissionsPerWorker, len(batch.TransactionHashes)/minTransactionsPerWorker)))
+	groupLength := min(signature.GroupLength, 1+len(batch.Submissions)/decoderCount)
 	prepareSubmissions := func(decoder *bodyDecoder) {
 		for {
-			start := int(claimedCount.Add(signature.GroupLength)) - signature.GroupLength
-			end := min(start+signature.GroupLength, len(batch.Submissions))
+			start := int(claimedCount.Add(int64(groupLength))) - groupLength
+			end := min(start+groupLength, len(batch.Submissions))
 			if start >= end {
 				return
 			}
@@ -93,7 +95,7 @@ func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Mem
 			pendingSubmissions.Add(start - end)
 		}
 	}
-	prepared.decoders = make([]*bodyDecoder, max(1, min(workerCount, len(batch.Submissions)/minSubmissionsPerWorker)))
+	prepared.decoders = make([]*bodyDecoder, decoderCount)
 	for i := range prepared.decoders {
 		prepared.decoders[i] = replayer.decoderPool.Get().(*bodyDecoder)
 		prepared.decoders[i].Rules = batch.Header.Rules()
