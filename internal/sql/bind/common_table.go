@@ -72,6 +72,7 @@ func (from *fromBinder) bindCommonTable(common *commonTable, alias string) (_ re
 	common.bound.ReferenceCount++
 	reference := result{columns: from.copyColumns(common.columns)}
 	reference.node = &plan.CommonTableScan{Table: common.bound, Columns: reference.listValues()}
+	sealCopiedColumns(reference.columns, common.columns)
 	return from.addComputedTable(reference, "", alias), nil
 }
 
@@ -102,6 +103,7 @@ func (common *commonTable) bindDefinition(binder *Binder) (err error) {
 	if err != nil {
 		return err
 	}
+	keepSealedColumns(bound)
 	common.isBeingBound, common.columns = false, bound.columns
 	common.bound = &plan.CommonTable{Name: common.name, Input: storeIfVolatile(bound.node), Slots: plan.ListSlots(bound.listValues()), OuterColumns: plan.ListOuterColumns(bound.node)}
 	return binder.renameColumns(common.columns, common.columnNames)

@@ -81,7 +81,7 @@ func hideUnreadableRows(bound *result) {
 	bound.node = plan.AddFilter(bound.node, conditions)
 }
 
-// keepSealedColumns makes the confidential columns that a derived table or view selects unchanged stay sealed, so that the
+// keepSealedColumns makes the confidential columns that a derived table, view or common table selects unchanged stay sealed, so that the
 // enclosing block decrypts them only after its own joins and conditions.
 func keepSealedColumns(bound result) {
 	project, isProject := bound.node.(*plan.Project)
@@ -97,6 +97,15 @@ func keepSealedColumns(bound result) {
 		} else if value := project.Values[position]; plan.GetSealedColumn(value) != nil && written.Contains(value.Index) && !keptSlots.Contains(value.Index) {
 			keptSlots.Add(value.Index)
 			bound.columns[index].Value = value.WithColumnType(column.Value.Type)
+		}
+	}
+}
+
+// sealCopiedColumns takes the result of copyColumns, whose slots receive the sealed values of originals.
+func sealCopiedColumns(copies, originals []plan.Column) {
+	for index, original := range originals {
+		if sealed := plan.GetSealedColumn(original.Value); sealed != nil {
+			copies[index].Value = (&plan.SealedColumn{Schema: sealed.Schema, Ordinal: sealed.Ordinal}).NewReference(copies[index].Value)
 		}
 	}
 }
