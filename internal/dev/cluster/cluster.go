@@ -133,7 +133,7 @@ func assignCPUs(plans []nodePlan, coresPerNode int) (map[string][]int, error) {
 	return cpusByNode, nil
 }
 
-// Start starts every node that is not running, waits until all are ready, and writes cluster.json.
+// Start starts every node that is not running, waits until all are ready and each party can be named as a reader, and writes cluster.json.
 func (c *Cluster) Start(ctx context.Context) error {
 	for _, member := range c.Nodes {
 		if c.IsRunning(member.Name) {
@@ -145,6 +145,11 @@ func (c *Cluster) Start(ctx context.Context) error {
 	}
 	if err := c.WaitUntilReady(ctx, ListNames(c.Nodes)...); err != nil {
 		return err
+	}
+	for _, replica := range c.ListNodes(proof.RoleReplica) {
+		if err := replica.WaitForStatus(ctx, func(status httpapi.Status) bool { return !status.LacksReaderKey }); err != nil {
+			return fmt.Errorf("wait for the reader key of %s: %w", replica.Party, err)
+		}
 	}
 	for party, link := range c.options.PartyLinks {
 		c.SetPartyLink(party, link) // Its dips start now.

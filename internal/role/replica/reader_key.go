@@ -57,6 +57,11 @@ func (r *replica) canPublishReaderKey() bool {
 	return current.membership.Rules().HasConfidentialColumns() && !r.isStale(current)
 }
 
+func (r *replica) lacksReaderKey() bool {
+	newest, err := catalog.ReadNewestReaderKey(r.Store().Snapshot().GetData, r.Party())
+	return err == nil && newest.Number == 0 && r.applied.Load().membership.Rules().HasConfidentialColumns()
+}
+
 // updateReaderKey reports whether the newest key is under this node's secret, and otherwise works toward that.
 func (r *replica) updateReaderKey(ctx context.Context) (isCurrent bool, _ error) {
 	newest, hasOwnSecret, err := r.keyring.GetNewestKey(ctx)

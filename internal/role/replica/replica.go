@@ -176,6 +176,7 @@ func (r *replica) getStatus() httpapi.Status {
 			status.Ready, status.Detail = false, "no connection to the log leader"
 		}
 	}
+	status.LacksReaderKey = r.lacksReaderKey()
 	status.CountersignedHeight = r.GetCountersignedHeight(r.Party())
 	if status.CountersignedHeight > 0 {
 		status.CountersignatureLagSeconds = r.partyNode.GetCountersignatureLag(status.CountersignedHeight)

@@ -62,7 +62,9 @@ func Build(err error) *sqlerror.Error {
 	if unreadable, isUnreadable := errors.AsType[*keyring.UnreadableError](err); isUnreadable {
 		return plan.NewUnreadableError("A confidential value that the statement needs", unreadable.Reason)
 	}
-	if reader, isReaderError := errors.AsType[*keyring.ReaderError](err); isReaderError {
+	if reader, isReaderError := errors.AsType[*keyring.ReaderError](err); isReaderError && reader.LacksKey {
+		return sqlerror.NewError(sqlerror.CodeWriteRefused, "%v", reader)
+	} else if isReaderError {
 		return sqlerror.NewError(sqlerror.CodeIncorrectValue, "Incorrect reader: %v", reader)
 	}
 	if violation := dml.DescribeViolation(err); violation != nil {
