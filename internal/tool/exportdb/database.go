@@ -62,10 +62,18 @@ func Serve(ctx context.Context, options Options, runClient func(dsn string, expo
 		return err
 	}
 	defer func() { err = errors.Join(err, node.ledger.Close()) }()
+	disclosed, err := createDisclosedValues(directory, node.store, node.ledger.Membership().Latest().NetworkID)
+	if err != nil {
+		return err
+	}
+	defer disclosed.file.Close()
 	for index, export := range exports {
-		if err := loadExport(ctx, node.store, export, options.Progress); err != nil {
+		if err := loadExport(ctx, node.store, disclosed, export, options.Progress); err != nil {
 			return fmt.Errorf("export %s: %w", options.Directories[index], err)
 		}
+	}
+	if node.keyring, err = disclosed.finish(node); err != nil {
+		return err
 	}
 	return serveSQL(ctx, node, exports[0], func(dsn string) error { return runClient(dsn, exports) })
 }

@@ -15,9 +15,10 @@ const (
 )
 
 // loadExport adds the table of export to store. After an error, store may hold unverified rows.
-func loadExport(ctx context.Context, store *state.Store, export *offline.Export, progress offline.ProgressFunc) error {
+func loadExport(ctx context.Context, store *state.Store, disclosed *disclosedValues, export *offline.Export, progress offline.ProgressFunc) error {
 	schema := export.Schema.Clone()
-	schema.ForeignKeys = nil // Their parent tables may be absent.
+	schema.ForeignKeys = nil                  // Their parent tables may be absent.
+	schema.Policy.HidesUnreadableRows = false // An export proves all rows.
 	if err := schema.Finalize(); err != nil {
 		return err
 	}
@@ -40,6 +41,9 @@ func loadExport(ctx context.Context, store *state.Store, export *offline.Export,
 		return err
 	}
 	err := export.ScanRows(func(values []table.Value) error {
+		if err := disclosed.replaceCells(schema, values); err != nil {
+			return err
+		}
 		write := state.Write{Key: schema.AppendPrimaryKey(nil, values), Data: schema.AppendRow(nil, values), Columns: table.AllColumns}
 		writes, byteCount = append(writes, write), byteCount+len(write.Data)
 		if len(writes) == maxBatchRowCount || byteCount >= maxBatchBytes {

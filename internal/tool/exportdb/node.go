@@ -17,17 +17,18 @@ import (
 // readOnlyNode implements engine.Node on loaded exports. Its ledger is empty, and supplies only the
 // membership of the genesis file.
 type readOnlyNode struct {
-	store  *state.Store
-	ledger *ledger.Store
+	store   *state.Store
+	ledger  *ledger.Store
+	keyring *keyring.Keyring
 }
 
-func (source readOnlyNode) Store() *state.Store   { return source.store }
-func (source readOnlyNode) Ledger() *ledger.Store { return source.ledger }
+func (source readOnlyNode) Store() *state.Store       { return source.store }
+func (source readOnlyNode) Ledger() *ledger.Store     { return source.ledger }
+func (source readOnlyNode) Keyring() *keyring.Keyring { return source.keyring }
 
 func (readOnlyNode) Party() proof.PartyID                              { return 0 }
 func (readOnlyNode) BeginRead(context.Context) (isStale bool)          { return false }
 func (readOnlyNode) Scheduler() txn.Scheduler                          { return nil }
-func (readOnlyNode) Keyring() *keyring.Keyring                         { return nil }
 func (readOnlyNode) ListAlarms() []alarmstore.Alarm                    { return nil }
 func (readOnlyNode) ListContendedKeys() []engine.ContendedKey          { return nil }
 func (readOnlyNode) GetCountersignedHeight(proof.PartyID) proof.Height { return 0 }

@@ -15,6 +15,9 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/txn"
+	"github.com/vinterhall/vinterdb/internal/txn/keyring"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // Path is the HTTP path of the feed on a replica node.
@@ -34,6 +37,7 @@ type Replica interface {
 	Ledger() *ledger.Store
 	Store() *state.Store
 	BeginRead(ctx context.Context) (isStale bool)
+	Keyring() *keyring.Keyring
 }
 
 // NewHandler returns the handler that streams one JSON Event per line. A complete response ends with
@@ -128,6 +132,13 @@ func streamEvents(ctx context.Context, response http.ResponseWriter, replica Rep
 		return errors.Join(writeEvent(progress), buffered.Flush(), controller.Flush(), ctx.Err())
 	}
 	feed.sendHeartbeat = sendProgress
+	if httpapi.GetGrant(ctx).HasScope(httpapi.ScopeDisclose) {
+		feed.rows.OpenValue = func(schema *table.Schema, ordinal int, sealed table.Value) (table.Value, string, error) {
+			reader := txn.BeginReadOnly(replica.Store().Snapshot().WithContext(ctx))
+			reader.SetKeyring(replica.Keyring())
+			return reader.OpenValueOrExplain(schema, ordinal, sealed)
+		}
+	}
 	for {
 		isStale := replica.BeginRead(ctx)
 		progress, err := feed.ReadAvailable(writeEvent)
