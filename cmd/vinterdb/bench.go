@@ -31,7 +31,7 @@ func newBenchCommand() *cobra.Command {
 	includeSeries := flags.Bool("series", false, "also print one line per second (always part of --json)")
 	flags.StringVar((*string)(&options.Workload), "workload", string(bench.Trade), "trade, hot-prices or tpcc")
 	flags.BoolVar(&options.UseConstraints, "constraints", false, "add policies, foreign keys and unique keys, and send an idempotency key with every write")
-	flags.BoolVar(&options.UseRules, "rules", false, "with --constraints: add four rules across rows")
+	flags.BoolVar(&options.UseProduction, "production", false, "add to --constraints four rules across rows, and confidential offers and contracts")
 	flags.Uint64Var(&options.Seed, "seed", 0, "seed of the data and the traffic (default random)")
 	flags.Int64Var(&options.RowCount, "rows", options.RowCount, "trade rows to load before the run")
 	flags.IntVar(&options.PriceCount, "prices", options.PriceCount, "rows in the price table")
@@ -57,7 +57,7 @@ func newBenchCommand() *cobra.Command {
 	isCoordinator := flags.Bool("coordinator", false, "let one --worker process for each replica node send the load")
 	workerNode := flags.String("worker", "", "send this replica node's share of the load of a --coordinator")
 	command.MarkFlagsMutuallyExclusive("data-dir", "dsn")
-	command.MarkFlagsMutuallyExclusive("rules", "dsn")
+	command.MarkFlagsMutuallyExclusive("production", "dsn")
 	command.MarkFlagsMutuallyExclusive("coordinator", "worker", "dsn")
 
 	command.RunE = func(*cobra.Command, []string) error {

@@ -146,14 +146,20 @@ func TestConstraintCheckFindsRemovedConstraints(t *testing.T) {
 	runBenchmark(t, &network.Manifest, options) // The constraints must not prevent dropping the tables.
 }
 
-func TestRuleCheckFindsRemovedRules(t *testing.T) {
+func TestProductionChecksFindARemovedRuleAndAnAddedReader(t *testing.T) {
 	t.Parallel()
-	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 2, ReplicaCount: 1, LogNodeCount: 1}})
+	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 3, ReplicaCount: 1, LogNodeCount: 1}})
 	options := newBenchOptions()
-	options.Rates, options.UseConstraints, options.UseRules = []int{300}, true, true
+	options.Rates, options.UseProduction = []int{300}, true
 	runBenchmark(t, &network.Manifest, options)
-	benchmark := runBenchmark(t, &network.Manifest, options) // The rules must not prevent dropping the tables.
-	_, err := network.Dial("party1-replica1", sqlclient.Options{}).Exec("ALTER TABLE bench_shipments SET POLICY (APPEND ONLY, ALTER BY OWNER)")
+	runBenchmark(t, &network.Manifest, options) // The policies must not prevent dropping the tables.
+	options.ReuseData, options.Seed = true, options.Seed+1
+	benchmark := runBenchmark(t, &network.Manifest, options)
+	conn := network.Dial("party1-replica1", sqlclient.Options{})
+	_, err := conn.Exec("UPDATE bench_offers SET buyer_party = 'party3' WHERE party = 'party1' AND buyer_party = 'party2' LIMIT 1")
+	require.NoError(t, err)
+	require.Equal(t, []string{"rows", "confidentiality"}, listFailedChecks(t, benchmark))
+	_, err = conn.Exec("ALTER TABLE bench_shipments SET POLICY (APPEND ONLY, ALTER BY OWNER)")
 	require.NoError(t, err)
 	require.Contains(t, listFailedChecks(t, benchmark), "rules")
 }

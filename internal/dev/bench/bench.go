@@ -35,9 +35,10 @@ type Benchmark struct {
 
 	// The groups from firstGroup to groupCount were loaded for this run.
 	firstGroup, groupCount, runNumber int64
-	pools                             [stageCount]recentPool
-	model                             *model
-	receipts                          *receiptLog // nil without a manifest
+	// pools has an element for each party with Options.UseProduction. Otherwise all use the first.
+	pools    [][stageCount]recentPool
+	model    *model
+	receipts *receiptLog // nil without a manifest
 
 	schedule *schedule
 	recorder *recorder
@@ -50,12 +51,13 @@ func New(target Target, options Options, progressOutput io.Writer) (*Benchmark, 
 	if len(target.parties) == 0 {
 		return nil, errors.New("the target has no replica node")
 	}
+	options.UseConstraints = options.UseConstraints || options.UseProduction
 	if err := errors.Join(options.validate(), options.assignWarehouses(int64(len(target.parties)))); err != nil {
 		return nil, err
 	}
 	b := &Benchmark{
 		target: target, options: options, progress: cli.NewProgress(progressOutput),
-		distributions: newDistributions(options), model: newModel(),
+		distributions: newDistributions(options, target.parties), model: newModel(), pools: make([][stageCount]recentPool, len(target.parties)),
 	}
 	if target.manifest != nil {
 		trust, err := target.manifest.LoadTrust()
@@ -90,6 +92,13 @@ func (b *Benchmark) getTrafficShare(partyIndex int) float64 {
 	return b.target.getTrafficShare(partyIndex)
 }
 
+func (b *Benchmark) getPools(partyIndex int) *[stageCount]recentPool {
+	if b.options.UseProduction {
+		return &b.pools[partyIndex]
+	}
+	return &b.pools[0]
+}
+
 func (b *Benchmark) createClients() []*client {
 	var clients []*client
 	var nodeIndex int64
@@ -111,8 +120,8 @@ func (b *Benchmark) createClients() []*client {
 			}
 			for index := range connectionCount {
 				clients = append(clients, &client{
-					generator: b.distributions.newGenerator(uint64(b.runNumber)<<runNumberShift|uint64(len(clients)), party.name),
-					benchmark: b, throttle: throttle, partyIndex: partyIndex, streamIndex: streamIndex, kind: source.kind,
+					generator: b.distributions.newGenerator(uint64(b.runNumber)<<runNumberShift|uint64(len(clients)), partyIndex),
+					benchmark: b, throttle: throttle, pools: b.getPools(partyIndex), streamIndex: streamIndex, kind: source.kind,
 					connectionIndex: index, dsnIndex: index % len(party.dsns), lastID: &lastIDs[index%len(lastIDs)],
 				})
 				if b.options.Workload == TPCC {
@@ -221,7 +230,7 @@ func (b *Benchmark) createArrivalProcesses(source stream) []*arrivalProcess {
 		if b.share != nil {
 			share, senderIndex = share/float64(len(b.target.parties[index].dsns)), b.share.nodeIndex
 		}
-		random := b.distributions.newGenerator(^(uint64(source.kind-workloadMix)<<32 | uint64(senderIndex)), "").random
+		random := b.distributions.newGenerator(^(uint64(source.kind-workloadMix)<<32 | uint64(senderIndex)), 0).random
 		processes[index] = &arrivalProcess{schedule: b.schedule, rates: source.rates, share: share, random: random}
 	}
 	return processes
@@ -264,6 +273,9 @@ func (b *Benchmark) RunChecks(ctx context.Context) Checks {
 	}
 	if b.options.UseConstraints {
 		checks = append(checks, b.checkConstraints(ctx, dsns)...)
+	}
+	if b.options.UseProduction {
+		checks = append(checks, b.checkConfidentiality(ctx, dsns)...)
 	}
 	if b.receipts != nil && b.receipts.receiptCount > 0 {
 		checks = append(checks, b.checkLedger(ctx, dsns)...)

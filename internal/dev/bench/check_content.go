@@ -79,15 +79,15 @@ func (b *Benchmark) readContent(ctx context.Context, dsns []string) (content, er
 		},
 	}
 	for table := range tableCount {
+		if b.options.UseProduction && (table == offers || table == contracts) {
+			continue
+		}
 		for _, condition := range b.listKeyRanges(table) {
 			tasks = append(tasks, func(conn *sqlclient.Conn) (int, error) {
 				summary, goods, err := b.summarizeRows(conn, table, condition)
 				mutex.Lock()
 				defer mutex.Unlock()
-				actual.tables[table].add(summary)
-				for key, total := range goods {
-					actual.goods[key] = actual.goods[key].add(total)
-				}
+				actual.addRows(table, summary, goods)
 				return int(summary.rowCount), err
 			})
 		}
@@ -96,7 +96,17 @@ func (b *Benchmark) readContent(ctx context.Context, dsns []string) (content, er
 		_, err := tasks[index](conn)
 		return err
 	})
+	if err == nil && b.options.UseProduction {
+		err = b.summarizeConfidentialRows(ctx, dsns, &actual, func(c confidentialTable) string { return c.writer })
+	}
 	return actual, err
+}
+
+func (c *content) addRows(table tableID, summary rowSummary, goods map[goodsKey]goodsTotal) {
+	c.tables[table].add(summary)
+	for key, total := range goods {
+		c.goods[key] = c.goods[key].add(total)
+	}
 }
 
 func (b *Benchmark) summarizeRows(conn *sqlclient.Conn, table tableID, condition string) (summary rowSummary, goods map[goodsKey]goodsTotal, err error) {

@@ -19,9 +19,9 @@ const maximumBackoff = 100 * time.Millisecond
 // client is one connection and the task that uses it.
 type client struct {
 	*generator
-	task       task
-	benchmark  *Benchmark
-	partyIndex int
+	task      task
+	benchmark *Benchmark
+	pools     *[stageCount]recentPool
 	// streamIndex is an index of Options.listStreams, and kind is that stream's.
 	streamIndex int
 	kind        operationKind

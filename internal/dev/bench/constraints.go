@@ -21,6 +21,9 @@ const missingParentNumber, policyViolationNumber = 1452, 1142
 //go:embed trade_schema.sql
 var tradeSchema string
 
+// alterByOwner lets a later run drop a table.
+const alterByOwner = "ALTER BY OWNER"
+
 // referenceClause gives a large table the number of the document that a row records.
 const referenceClause = ", reference VARCHAR(32) NOT NULL, UNIQUE KEY by_reference (reference)"
 
@@ -56,8 +59,7 @@ func listTradeDefinitions(useConstraints bool) (definitions []string) {
 		name, _, _ := strings.Cut(definition, " ")
 		suffix := ")"
 		if added := tableConstraints[name]; useConstraints {
-			// ALTER BY OWNER lets a later run drop the table.
-			suffix = added.clauses + ") /*!99999 POLICY (" + added.policy + ", ALTER BY OWNER) */"
+			suffix = added.clauses + ") /*!99999 POLICY (" + added.policy + ", " + alterByOwner + ") */"
 		}
 		definitions = append(definitions, tablePrefix+definition+suffix)
 	}
@@ -83,12 +85,12 @@ func (b *Benchmark) generateIdempotencyKey() string {
 
 // checkConstraints shows that the constraints and idempotency keys were in force during the run.
 func (b *Benchmark) checkConstraints(ctx context.Context, dsns []string) (checks Checks) {
-	dsns = slices.CompactFunc(slices.Clone(dsns), func(left, right string) bool { return b.target.findPartyIndex(left) == b.target.findPartyIndex(right) })
+	dsns = b.listPartyDSNs(dsns)
 	err := b.runQueryTasks(ctx, "idempotency keys", dsns, len(dsns), func(index int, conn *sqlclient.Conn) error {
 		return errors.Join(b.checkViolationsAreRefused(conn), b.model.checkKeyedCommits(conn, b.target.findPartyIndex(dsns[index])))
 	})
 	checks.addResult("constraints", err, "violations are refused; %d sampled idempotency keys have their commit's position", len(b.model.keyedCommits))
-	if b.options.UseRules {
+	if b.options.UseProduction {
 		err := b.runQueryTasks(ctx, "rules", dsns, len(dsns), func(_ int, conn *sqlclient.Conn) error { return checkRulesRefuseViolations(conn) })
 		checks.addResult("rules", err, "each of %d rules refuses a violation by each party", len(tradeRules))
 	}

@@ -22,7 +22,7 @@ import (
 // through a table, so they need no listener or credentials of their own.
 const (
 	messageTable   = tablePrefix + "messages"
-	messageVersion = 2
+	messageVersion = 3
 	// planMessageName is not a valid node name. A worker's result has the name of its node.
 	planMessageName     = "(plan)"
 	messageChunkBytes   = 256 << 10
@@ -96,7 +96,7 @@ func (b *Benchmark) publishPlan(ctx context.Context) (startTime time.Time, _ err
 		return startTime, err
 	}
 	defer conn.Close()
-	if err := recreateTables(conn, messageTable+" (name VARCHAR(200), remaining_bytes BIGINT, chunk MEDIUMBLOB, PRIMARY KEY (name, remaining_bytes))"); err != nil {
+	if err := b.recreateTables(ctx, conn, messageTable+" (name VARCHAR(200), remaining_bytes BIGINT, chunk MEDIUMBLOB, PRIMARY KEY (name, remaining_bytes))"); err != nil {
 		return startTime, err
 	}
 	startTime = time.Now().Add(workerStartDelay)
@@ -155,8 +155,8 @@ func (b *Benchmark) adoptPlan(ctx context.Context) (startTime time.Time, _ error
 		return startTime, err
 	}
 	b.options, b.firstGroup, b.groupCount, b.runNumber = plan.Options, plan.FirstGroup, plan.GroupCount, plan.RunNumber
-	b.distributions, b.receipts = newDistributions(b.options), newReceiptLog(b.receipts.trust, b.options)
-	b.fillPools(int64(b.share.nodeIndex), int64(len(dsns)))
+	b.distributions, b.receipts = newDistributions(b.options, b.target.parties), newReceiptLog(b.receipts.trust, b.options)
+	b.fillPools()
 	return plan.StartTime, nil
 }
 

@@ -44,9 +44,12 @@ type distributions struct {
 	textCorpus       string
 	hasReferences    bool
 	tables           [tableCount]tableDefinition
+	parties          []party
+	// readers is nil without Options.UseProduction.
+	readers *readerDistribution
 }
 
-func newDistributions(options Options) *distributions {
+func newDistributions(options Options, parties []party) *distributions {
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	words := make([][]byte, 4096)
 	for index := range words {
@@ -59,17 +62,22 @@ func newDistributions(options Options) *distributions {
 	for corpus.Len() < textCorpusSize {
 		corpus.Write(words[random.IntN(len(words))])
 	}
-	return &distributions{
-		options.Seed, newZipfDistribution(options.PriceCount), newZipfDistribution(options.AccountCount), corpus.String(),
-		options.UseConstraints, listTables(options.UseConstraints),
+	d := &distributions{
+		seed: options.Seed, prices: newZipfDistribution(options.PriceCount), accounts: newZipfDistribution(options.AccountCount), textCorpus: corpus.String(),
+		hasReferences: options.UseConstraints, tables: listTables(options), parties: parties,
 	}
+	if options.UseProduction {
+		d.readers = newReaderDistribution(parties)
+	}
+	return d
 }
 
 // generator produces the keys and rows of one goroutine.
 type generator struct {
 	*distributions
-	random *rand.Rand
-	party  driver.Value
+	random     *rand.Rand
+	party      driver.Value
+	partyIndex int
 	// unixTime selects the hot set. timestamp is its text form.
 	unixTime  int64
 	timestamp driver.Value
@@ -77,8 +85,8 @@ type generator struct {
 	stream, referenceCount uint64
 }
 
-func (d *distributions) newGenerator(stream uint64, party string) *generator {
-	return &generator{distributions: d, random: rand.New(rand.NewPCG(mixHash(d.seed, stream), stream)), party: party, stream: stream}
+func (d *distributions) newGenerator(stream uint64, partyIndex int) *generator {
+	return &generator{distributions: d, random: rand.New(rand.NewPCG(mixHash(d.seed, stream), stream)), party: d.parties[partyIndex].name, partyIndex: partyIndex, stream: stream}
 }
 
 func (g *generator) setTime(now time.Time) {
@@ -126,6 +134,8 @@ func (g *generator) drawPriceCents() int64 { return 100 + g.random.Int64N(1_000_
 // contractTerms are the values that an ask and an offer contribute to a contract.
 type contractTerms struct {
 	askID, offerID, buyerID, sellerID, quantity, priceCents int64
+	// reader is the second reader of the offer or the contract, with Options.UseProduction.
+	reader driver.Value
 }
 
 // appendAsk appends the column values of a new ask with the ID terms.askID, and fills in its terms.
@@ -138,11 +148,18 @@ func (g *generator) appendAsk(values []driver.Value, terms *contractTerms, statu
 // appendOffer appends the column values of a new offer with the ID terms.offerID, and fills in its terms.
 func (g *generator) appendOffer(values []driver.Value, terms *contractTerms) []driver.Value {
 	terms.sellerID, terms.priceCents = g.drawSkewedID(g.accounts), g.drawPriceCents()
-	return g.appendDescription(append(values, terms.offerID, g.party, terms.askID, terms.sellerID, sqlclient.FormatCents(terms.priceCents)))
+	values = append(values, terms.offerID, g.party, terms.askID, terms.sellerID, sqlclient.FormatCents(terms.priceCents))
+	if g.readers != nil {
+		values = append(values, terms.reader)
+	}
+	return g.appendDescription(values)
 }
 
 func (g *generator) appendContract(values []driver.Value, id int64, terms contractTerms, status string) []driver.Value {
 	values = append(values, id, terms.quantity, terms.askID, terms.offerID, terms.buyerID, terms.sellerID, sqlclient.FormatCents(terms.quantity*terms.priceCents))
+	if g.readers != nil {
+		values = append(values, g.party, terms.reader)
+	}
 	return append(g.appendDescription(values), status)
 }
 

@@ -49,13 +49,13 @@ func (b *Benchmark) loadData(ctx context.Context) error {
 	if b.options.Workload == TPCC {
 		return b.loadTPCC(ctx, conn)
 	}
-	if err := recreateTables(conn, orderTableDefinition); err != nil {
+	if err := b.recreateTables(ctx, conn, orderTableDefinition); err != nil {
 		return err
 	}
 	if b.options.ReuseData {
 		err = b.reuseTables(ctx, conn)
 	} else {
-		err = b.createTables(conn)
+		err = b.createTables(ctx, conn)
 	}
 	if err != nil {
 		return err
@@ -67,30 +67,43 @@ func (b *Benchmark) loadData(ctx context.Context) error {
 	}
 	requestedCount := b.options.RowCount / rowsPerGroup
 	b.groupCount = max(requestedCount, b.groupCount+min(requestedCount, minimumNewGroupCount))
+	if b.options.UseProduction { // Each party needs trades that it can read.
+		b.groupCount = max(b.groupCount, int64(len(b.target.parties)+1)*groupsPerTransaction)
+	}
 	if err := b.loadGroups(ctx); err != nil {
 		return err
 	}
-	b.fillPools(0, 1)
+	b.fillPools()
 	_, err = b.synchronizeReplicas(ctx)
 	return err
 }
 
-// fillPools adds the trades of every stride-th of the newest loaded groups, starting at offset.
-func (b *Benchmark) fillPools(offset, stride int64) {
-	g := b.distributions.newGenerator(0, "")
-	for group := max(b.firstGroup, b.groupCount-poolCapacity+1) + offset; group <= b.groupCount; group += stride {
-		for s := range stageCount {
-			b.pools[s].addID(g, getLoadedID(group, s))
+// fillPools adds the trades of the newest loaded groups. The workers divide them, and with Options.UseProduction each goes to the party that loaded it.
+func (b *Benchmark) fillPools() {
+	g := b.distributions.newGenerator(0, 0)
+	firstGroup := max(b.firstGroup, b.groupCount-poolCapacity+1)
+	for group := firstGroup; group <= b.groupCount; group++ {
+		partyIndex, isOwn := 0, b.share == nil || int(group-firstGroup)%len(b.target.listDSNs()) == b.share.nodeIndex
+		if g.readers != nil {
+			partyIndex, _ = g.readers.getGroupReaders(group)
+			isOwn = b.share == nil || partyIndex == b.share.partyIndex && int(group)%len(b.target.parties[partyIndex].dsns) == b.share.dsnIndex
+		}
+		for s := stage(0); s < stageCount && isOwn; s++ {
+			b.getPools(partyIndex)[s].addID(g, getLoadedID(group, s))
 		}
 	}
 }
 
-func (b *Benchmark) createTables(conn *sqlclient.Conn) error {
-	if err := recreateTables(conn, listTradeDefinitions(b.options.UseConstraints)...); err != nil {
+func (b *Benchmark) createTables(ctx context.Context, conn *sqlclient.Conn) error {
+	definitions := listTradeDefinitions(b.options.UseConstraints)
+	if b.options.UseProduction {
+		definitions = listProductionDefinitions(b.target.parties)
+	}
+	if err := b.recreateTables(ctx, conn, definitions...); err != nil {
 		return err
 	}
 	b.runNumber = 1
-	g := b.distributions.newGenerator(0, "")
+	g := b.distributions.newGenerator(0, 0)
 	var accounts, prices []driver.Value
 	for id := int64(1); id <= int64(b.options.AccountCount); id++ {
 		party := b.target.parties[int(id)%len(b.target.parties)].name
@@ -105,10 +118,10 @@ func (b *Benchmark) createTables(conn *sqlclient.Conn) error {
 	if err := insertRows(conn, defineTable("accounts", "id, party, name, balance").describeRows(accounts)); err != nil {
 		return err
 	}
-	if err := insertRows(conn, defineTable("prices", "id, product, unit_price, quantity").describeRows(prices)); err != nil || !b.options.UseRules {
+	if err := insertRows(conn, defineTable("prices", "id, product, unit_price, quantity").describeRows(prices)); err != nil || !b.options.UseProduction {
 		return err
 	}
-	return addRules(conn)
+	return addAccountRule(conn)
 }
 
 // reuseTables takes the current content as the expected one, and finds unused IDs.
@@ -147,11 +160,11 @@ func (b *Benchmark) reuseTables(ctx context.Context, conn *sqlclient.Conn) error
 	return nil
 }
 
-// loadGroups inserts the groups from b.firstGroup to b.groupCount.
+// loadGroups inserts the groups from b.firstGroup to b.groupCount. Transaction n has the groups from n*groupsPerTransaction on.
 func (b *Benchmark) loadGroups(ctx context.Context) error {
-	return b.loadInParallel(ctx, (b.groupCount-b.firstGroup)/groupsPerTransaction+1, func(index int64, party string) (tables []tableRows) {
-		first := b.firstGroup + index*groupsPerTransaction
-		for table, values := range b.generateGroups(first, min(first+groupsPerTransaction-1, b.groupCount), party) {
+	return b.loadInParallel(ctx, b.firstGroup/groupsPerTransaction, b.groupCount/groupsPerTransaction+1, func(index int64, partyIndex int) (tables []tableRows) {
+		first := index * groupsPerTransaction
+		for table, values := range b.generateGroups(max(first, b.firstGroup), min(first+groupsPerTransaction-1, b.groupCount), partyIndex) {
 			tables = append(tables, b.distributions.tables[table].describeRows(values))
 			b.model.addLoadedRows(tableID(table), tables[table])
 		}
@@ -159,8 +172,8 @@ func (b *Benchmark) loadGroups(ctx context.Context) error {
 	})
 }
 
-func (b *Benchmark) generateGroups(first, last int64, party string) (rows [tableCount][]driver.Value) {
-	g := b.distributions.newGenerator(uint64(first), party)
+func (b *Benchmark) generateGroups(first, last int64, partyIndex int) (rows [tableCount][]driver.Value) {
+	g := b.distributions.newGenerator(uint64(first), partyIndex)
 	g.setTime(time.Date(2022, time.January, 1, 0, 0, int(first), 0, time.UTC))
 	for id := first * tradesPerGroup; id < (last+1)*tradesPerGroup; id++ {
 		s := min(stage(id%tradesPerGroup), inTransit)
@@ -170,9 +183,11 @@ func (b *Benchmark) generateGroups(first, last int64, party string) (rows [table
 			askStatus = statusOpen
 		}
 		rows[asks] = g.appendAsk(rows[asks], &terms, askStatus)
-		for _, terms.offerID = range []int64{2*id + 1, 2 * id} {
-			rows[offers] = g.appendOffer(rows[offers], &terms)
-		}
+		losingReader, reader := g.listLoadedReaders(id)
+		terms.offerID, terms.reader = 2*id+1, losingReader
+		rows[offers] = g.appendOffer(rows[offers], &terms)
+		terms.offerID, terms.reader = 2*id, reader
+		rows[offers] = g.appendOffer(rows[offers], &terms)
 		if s >= awaitingShipment {
 			status := [...]string{awaitingShipment: statusSigned, awaitingSettlement: statusShipped, inTransit: statusSettled}[s]
 			rows[contracts] = g.appendContract(rows[contracts], id, terms, status)

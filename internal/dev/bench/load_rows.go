@@ -16,6 +16,7 @@ import (
 const (
 	loadConnectionCount = 24
 	maintenanceTimeout  = 5 * time.Minute
+	votePendingNumber   = 1644
 )
 
 func dialForMaintenance(ctx context.Context, dsn string) (*sqlclient.Conn, error) {
@@ -28,19 +29,39 @@ func dialForMaintenance(ctx context.Context, dsn string) (*sqlclient.Conn, error
 }
 
 // recreateTables replaces the tables whose names start definitions. A parent precedes the tables that refer to it.
-func recreateTables(conn *sqlclient.Conn, definitions ...string) error {
+func (b *Benchmark) recreateTables(ctx context.Context, conn *sqlclient.Conn, definitions ...string) error {
 	var queries []string
 	for _, definition := range definitions {
 		name, _, _ := strings.Cut(definition, " ")
 		queries = append(slices.Insert(queries, 0, "DROP TABLE IF EXISTS "+name), "CREATE TABLE "+definition)
 	}
 	for _, query := range queries {
-		if _, err := conn.Exec(query); err != nil {
+		_, err := conn.Exec(query)
+		if sqlclient.GetErrorNumber(err) == votePendingNumber && len(b.target.parties) > 1 {
+			err = b.voteAtSecondParty(ctx, query)
+		}
+		if err != nil {
 			statement, _, _ := strings.Cut(query, " (")
 			return fmt.Errorf("%s: %w", statement, err)
 		}
 	}
 	return nil
+}
+
+// voteAtSecondParty completes the drop of a table with confidential columns.
+func (b *Benchmark) voteAtSecondParty(ctx context.Context, query string) error {
+	conn, err := dialForMaintenance(ctx, b.target.parties[1].dsns[0])
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if _, err = b.synchronizeReplicas(ctx); err == nil {
+		_, err = conn.Exec(query)
+	}
+	if err == nil {
+		_, err = b.synchronizeReplicas(ctx)
+	}
+	return err
 }
 
 // tableRows holds the column values of consecutive rows.
@@ -66,24 +87,26 @@ func (r tableRows) formatInsert(rowCount int) string {
 	return fmt.Sprintf("INSERT INTO %s VALUES %s%s", r.target, placeholders, strings.Repeat(", "+placeholders, rowCount-1))
 }
 
-// loadInParallel commits transactionCount transactions. generateRows gets the index of one and the party that sends it.
-func (b *Benchmark) loadInParallel(ctx context.Context, transactionCount int64, generateRows func(index int64, party string) []tableRows) error {
-	dsns := b.target.listDSNs()
+// loadInParallel commits the transactions with an index in [firstIndex, endIndex). Each is sent by the party whose index is its own
+// modulo the number of parties. generateRows gets both indexes.
+func (b *Benchmark) loadInParallel(ctx context.Context, firstIndex, endIndex int64, generateRows func(index int64, partyIndex int) []tableRows) error {
+	partyCount := int64(len(b.target.parties))
+	connectionCount := (loadConnectionCount + partyCount - 1) / partyCount * partyCount
 	workers, ctx := errgroup.WithContext(ctx)
-	for firstIndex := range min(loadConnectionCount, transactionCount) {
+	for start := firstIndex; start < min(firstIndex+connectionCount, endIndex); start++ {
 		workers.Go(func() error {
-			dsn := dsns[int(firstIndex)%len(dsns)]
-			conn, err := dialForMaintenance(ctx, dsn)
+			partyIndex := int(start % partyCount)
+			dsns := b.target.parties[partyIndex].dsns
+			conn, err := dialForMaintenance(ctx, dsns[int(start/partyCount)%len(dsns)])
 			if err != nil {
 				return err
 			}
 			defer conn.Close()
-			party := b.target.parties[b.target.findPartyIndex(dsn)].name
-			for index := firstIndex; index < transactionCount && ctx.Err() == nil; index += loadConnectionCount {
-				if err := commitLoadedRows(ctx, conn, generateRows(index, party)); err != nil {
+			for index := start; index < endIndex && ctx.Err() == nil; index += connectionCount {
+				if err := commitLoadedRows(ctx, conn, generateRows(index, partyIndex)); err != nil {
 					return err
 				}
-				b.progress.Printf("loading: %d%%", 100*index/transactionCount)
+				b.progress.Printf("loading: %d%%", 100*(index-firstIndex)/(endIndex-firstIndex))
 			}
 			return ctx.Err()
 		})

@@ -33,8 +33,8 @@ type Options struct {
 	ReuseData bool
 	// UseConstraints adds policies, foreign keys and unique keys to the trade tables, and an idempotency key to every write.
 	UseConstraints bool
-	// UseRules adds four rules across rows. It requires UseConstraints.
-	UseRules bool
+	// UseProduction makes the terms of offers and contracts confidential, and adds four rules across rows. It implies UseConstraints.
+	UseProduction bool
 
 	ConnectionCount int
 	// ThreadCount event loops share the connections.
@@ -92,10 +92,7 @@ func (o *Options) validate() error {
 		problems = append(problems, fmt.Errorf("workload=%q, expected %s, %s or %s", o.Workload, Trade, HotPrices, TPCC))
 	}
 	if o.Workload == TPCC && (o.UseConstraints || o.LockingClientsPerParty > 0 || len(o.ExtraRates) > 0) {
-		problems = append(problems, errors.New("workload=tpcc cannot be combined with constraints, locking-clients or extra, which use the trade tables"))
-	}
-	if o.UseRules && !o.UseConstraints {
-		problems = append(problems, errors.New("rules requires constraints"))
+		problems = append(problems, errors.New("workload=tpcc cannot be combined with constraints, production, locking-clients or extra, which use the trade tables"))
 	}
 	requireRange("warehouses", o.TPCCScale.WarehouseCount, 0, 1000)
 	requireRange("items", o.TPCCScale.ItemCount, 1, 100_000)

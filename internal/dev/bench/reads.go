@@ -31,13 +31,16 @@ func (c *client) attemptRead(kind operationKind) error {
 			c.drawRowID(awaitingSettlement, awaitingShipment), 1, func(row *sqlclient.Row) bool { return row.Int(2) > 0 })
 	case kind == rangeRead && isFirstVariant:
 		var previousCents int64
-		return c.readAndCheck("SELECT ask_id, id, seller_id, unit_price FROM bench_offers WHERE ask_id = ? ORDER BY unit_price LIMIT 10",
-			c.drawRowID(awaitingOffers, awaitingOffers), 10, func(row *sqlclient.Row) bool {
-				cents := row.Cents(3)
-				isSorted := cents >= previousCents
-				previousCents = cents
-				return isSorted
-			})
+		query := "SELECT ask_id, id, seller_id, unit_price FROM bench_offers WHERE ask_id = ? ORDER BY unit_price LIMIT 10"
+		if c.readers != nil {
+			query = "SELECT ask_id, id, seller_id, unit_price FROM bench_offers WHERE ask_id = ? AND IS_READABLE(unit_price) ORDER BY unit_price LIMIT 10"
+		}
+		return c.readAndCheck(query, c.drawRowID(awaitingOffers, awaitingOffers), 10, func(row *sqlclient.Row) bool {
+			cents := row.Cents(3)
+			isSorted := cents >= previousCents
+			previousCents = cents
+			return isSorted
+		})
 	case kind == rangeRead:
 		return c.readAndCheck("SELECT shipment_id, kind, created_at FROM bench_shipment_events WHERE shipment_id = ? ORDER BY created_at LIMIT 10",
 			c.drawRowID(inTransit, awaitingSettlement), 10, func(row *sqlclient.Row) bool { return len(row.Bytes(1)) > 0 })

@@ -21,7 +21,7 @@ type Report struct {
 	Version         int      `json:"version"`
 	Workload        Workload `json:"workload"`
 	UsesConstraints bool     `json:"constraints"`
-	UsesRules       bool     `json:"rules,omitzero"`
+	UsesProduction  bool     `json:"production,omitzero"`
 	Seed            uint64   `json:"seed"`
 	LoadedRowCount  int64    `json:"loaded_rows"`
 	WarehouseCount  int64    `json:"warehouses,omitzero"`
@@ -149,7 +149,7 @@ func (b *Benchmark) buildReport(connectionCount int, usageSamples []usageSample)
 	report := &Report{
 		Version: reportVersion, Workload: b.options.Workload, Seed: b.options.Seed, LoadedRowCount: b.groupCount * rowsPerGroup,
 		PartyCount: len(b.target.parties), ConnectionCount: connectionCount, LongestCommitGapMilliseconds: convertToMilliseconds(longestGap),
-		StartTime: b.schedule.startTime.Add(b.schedule.warmup).UTC(), UsesConstraints: b.options.UseConstraints, UsesRules: b.options.UseRules,
+		StartTime: b.schedule.startTime.Add(b.schedule.warmup).UTC(), UsesConstraints: b.options.UseConstraints, UsesProduction: b.options.UseProduction,
 	}
 	if b.options.Workload == TPCC {
 		report.WarehouseCount = b.options.TPCCScale.WarehouseCount

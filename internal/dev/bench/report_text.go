@@ -15,8 +15,8 @@ func (r *Report) WriteText(output io.Writer, includeSeries bool) error {
 	if r.UsesConstraints {
 		workload += " with constraints"
 	}
-	if r.UsesRules {
-		workload += " and rules"
+	if r.UsesProduction {
+		workload += ", rules and confidential columns"
 	}
 	size := fmt.Sprintf("%d loaded rows", r.LoadedRowCount)
 	if r.WarehouseCount > 0 {

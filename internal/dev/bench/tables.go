@@ -48,11 +48,15 @@ var tableDefinitions = [tableCount]tableDefinition{
 	shipmentEvents: defineTable("shipment_events", "id, shipment_id, kind, created_at, details"),
 }
 
-// listTables returns tableDefinitions, with the column reference if hasReference is set.
-func listTables(hasReference bool) [tableCount]tableDefinition {
+// listTables returns tableDefinitions with the columns that options add.
+func listTables(options Options) [tableCount]tableDefinition {
+	readerColumns := [tableCount]string{offers: "buyer_party, ", contracts: "buyer_party, seller_party, "}
 	tables := tableDefinitions
-	for table := 0; table < len(tables) && hasReference; table++ {
+	for table := 0; table < len(tables) && options.UseConstraints; table++ {
 		columns := strings.Replace(tables[table].columns, "details", "reference, details", 1)
+		if options.UseProduction {
+			columns = strings.Replace(columns, "created_at", readerColumns[table]+"created_at", 1)
+		}
 		tables[table] = defineTable(strings.TrimPrefix(tables[table].name, tablePrefix), columns)
 	}
 	return tables

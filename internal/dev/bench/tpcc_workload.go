@@ -65,14 +65,14 @@ func (b *Benchmark) loadTPCC(ctx context.Context, conn *sqlclient.Conn) error {
 		return b.reuseTPCCTables(ctx, conn)
 	}
 	b.runNumber = 1
-	if err := recreateTables(conn, sqlclient.SplitScript(strings.ReplaceAll(tpcc.Schema, "CREATE TABLE ", ""))...); err != nil {
+	if err := b.recreateTables(ctx, conn, sqlclient.SplitScript(strings.ReplaceAll(tpcc.Schema, "CREATE TABLE ", ""))...); err != nil {
 		return err
 	}
 	if _, err := b.synchronizeReplicas(ctx); err != nil {
 		return err
 	}
 	chunks := tpcc.ListChunks(b.options.TPCCScale, b.options.Seed)
-	err := b.loadInParallel(ctx, int64(len(chunks)), func(index int64, _ string) (tables []tableRows) {
+	err := b.loadInParallel(ctx, 0, int64(len(chunks)), func(index int64, _ int) (tables []tableRows) {
 		rows := chunks[index]()
 		for _, name := range slices.Sorted(maps.Keys(rows)) {
 			tables = append(tables, tableRows{name, len(rows[name][0]), slices.Concat(rows[name]...)})

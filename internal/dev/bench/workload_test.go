@@ -16,7 +16,7 @@ const drawCount = 200_000
 func newTestGenerator(seed uint64) *generator {
 	options := NewOptions(Trade)
 	options.Seed = seed
-	return newDistributions(options).newGenerator(1, "party1")
+	return newDistributions(options, []party{{name: "party1"}}).newGenerator(1, 0)
 }
 
 func TestWriteMixAndRowSizes(t *testing.T) {

@@ -90,7 +90,14 @@ func (g *generator) drawWriteKind(workload Workload) operationKind {
 	return takeStock
 }
 
-func (c *client) drawLoadedGroup() int64 { return 1 + c.random.Int64N(c.benchmark.groupCount) }
+// drawLoadedGroup is uniform over the groups that the party can read.
+func (c *client) drawLoadedGroup() int64 {
+	for {
+		if group := 1 + c.random.Int64N(c.benchmark.groupCount); c.canReadGroup(group) {
+			return group
+		}
+	}
+}
 
 // drawLoadedTrade returns a uniformly chosen loaded trade that has reached at least stage s.
 func (c *client) drawLoadedTrade(s stage) int64 {
@@ -100,7 +107,7 @@ func (c *client) drawLoadedTrade(s stage) int64 {
 // drawRowID returns a recent ID of stage s without consuming it, or at times any loaded trade
 // that has reached minimumStage.
 func (c *client) drawRowID(s, minimumStage stage) int64 {
-	if id := c.benchmark.pools[s].peekID(c.generator); id != 0 && !c.drawBool(uniformAccessShare) {
+	if id := c.pools[s].peekID(c.generator); id != 0 && !c.drawBool(uniformAccessShare) {
 		return id
 	}
 	return c.drawLoadedTrade(minimumStage)
@@ -116,9 +123,9 @@ func (c *client) drawWrite(kind operationKind) write {
 		case c.drawBool(uniformAccessShare):
 			w.rowID, w.advancesStage = getLoadedID(c.drawLoadedGroup(), s), kind != makeOffer
 		case kind == makeOffer && !c.drawBool(finalOfferShare):
-			w.rowID, w.advancesStage = c.benchmark.pools[s].peekID(c.generator), false
+			w.rowID, w.advancesStage = c.pools[s].peekID(c.generator), false
 		default:
-			w.sourcePool = &c.benchmark.pools[s]
+			w.sourcePool = &c.pools[s]
 			w.rowID = w.sourcePool.takeID(c.generator)
 		}
 		if w.rowID == 0 {
@@ -223,7 +230,7 @@ func (c *client) insertAndCommit(table tableID, results ...pooledID) error {
 		return err
 	}
 	for _, result := range results {
-		c.benchmark.pools[result.stage].addID(c.generator, result.id)
+		c.pools[result.stage].addID(c.generator, result.id)
 	}
 	return nil
 }
@@ -271,7 +278,7 @@ func (c *client) readOpenAsk(terms *contractTerms) error {
 }
 
 func (c *client) makeOffer(askID int64, isFinal bool) error {
-	terms := contractTerms{askID: askID, offerID: c.lastID.Add(1)}
+	terms := contractTerms{askID: askID, offerID: c.lastID.Add(1), reader: c.drawReader()}
 	if err := c.readOpenAsk(&terms); err != nil {
 		return err
 	}
@@ -285,7 +292,7 @@ func (c *client) makeOffer(askID int64, isFinal bool) error {
 // Status changes repeat the status in their condition, so that they are also correct on a peer
 // that is not serializable.
 func (c *client) acceptOffer(offerID int64) error {
-	terms := contractTerms{offerID: offerID}
+	terms := contractTerms{offerID: offerID, reader: c.drawReader()}
 	err := c.readRow("SELECT ask_id, seller_id, unit_price FROM bench_offers WHERE id = ?", offerID, "", func(row *sqlclient.Row) {
 		terms.askID, terms.sellerID, terms.priceCents = row.Int(0), row.Int(1), row.Cents(2)
 	})

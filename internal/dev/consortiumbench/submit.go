@@ -26,7 +26,7 @@ func newSubmitCommand(directory *string) *cobra.Command {
 	command := &cobra.Command{Use: "submit", Short: "Submit trade transactions to a network that has no table yet", Args: cobra.NoArgs}
 	rate := command.Flags().Float64("rate", 37_500, "transactions per second over all emulated parties")
 	hasConstraints := command.Flags().Bool("constraints", false, "use the schema and the idempotency keys of vinterdb bench --constraints")
-	hasRules := command.Flags().Bool("rules", false, "with --constraints: add the rules of vinterdb bench --rules")
+	hasRules := command.Flags().Bool("rules", false, "with --constraints: add the rules of vinterdb bench --production")
 	setPartyAction(command, directory, func(manifest *cluster.Manifest, nodes []emulatedNode) error {
 		var load tradeLoad
 		group, ctx := errgroup.WithContext(command.Context())
