@@ -1,9 +1,11 @@
--- A trade network: a buyer posts an ask, suppliers make offers, the lowest offer becomes a contract,
+-- A trade network: a buyer posts an ask, suppliers make offers, one of them becomes a contract,
 -- the goods are shipped, and the buyer pays. Every node enforces the policies, whatever SQL a party runs.
 -- They are in versioned comments, which MySQL and MariaDB skip. docs/guide/rules.md explains their patterns.
+-- A SELECT rule makes columns confidential: only the parties that it names can read them (docs/guide/confidential.md).
 
 -- Each party has one clearing account, which starts at 0 and has a limited overdraft. A party debits only its own,
 -- and each transaction's credits equal its debits. A payer may record which contract a credit is for.
+-- Balances are public, so a payment here reveals its amount.
 CREATE TABLE accounts (
   id               BIGINT        NOT NULL PRIMARY KEY,
   party            VARCHAR(64)   COLLATE utf8mb4_bin NOT NULL UNIQUE,
@@ -30,7 +32,7 @@ CREATE TABLE prices (
   quantity   BIGINT        NOT NULL
 ) /*!99999 POLICY (ALTER BY QUORUM) */;
 
--- status: open, then contracted or withdrawn. Nothing else changes, so the deadline stays.
+-- status: open, then contracted or withdrawn. Nothing else changes, so the deadline stays. Only the buyer knows its limit.
 CREATE TABLE asks (
   id          BIGINT        NOT NULL PRIMARY KEY,
   party       VARCHAR(64)   NOT NULL,
@@ -44,6 +46,7 @@ CREATE TABLE asks (
   closes_at   TIMESTAMP     NOT NULL,
   KEY by_product (product_id)
 ) /*!99999 POLICY (
+  SELECT (price_limit) BY (party),
   OWNER COLUMN party,
   INSERT CHECK (
     status = 'open'
@@ -54,34 +57,33 @@ CREATE TABLE asks (
   ALTER BY QUORUM
 ) */;
 
--- A supplier makes or lowers its offer while the ask is open. The deadline counts in the ledger's time.
--- With one offer per party, no rival can flood the rows from which a contract's rule finds the lowest.
+-- A supplier makes or revises its offer while the ask is open. The deadline counts in the ledger's time.
+-- Its rivals see that it has made an offer, but only the buyer can read the terms.
 CREATE TABLE offers (
-  id         BIGINT        NOT NULL PRIMARY KEY,
-  party      VARCHAR(64)   COLLATE utf8mb4_bin NOT NULL,
-  ask_id     BIGINT        NOT NULL,
-  seller_id  BIGINT        NOT NULL,
-  unit_price DECIMAL(12,2) NOT NULL CHECK (unit_price > 0),
-  created_at TIMESTAMP     NOT NULL DEFAULT CURRENT_TIMESTAMP,
-  details    VARCHAR(2048) NOT NULL,
-  KEY by_ask (ask_id, unit_price),
-  UNIQUE KEY by_ask_and_party (ask_id, party)
+  id          BIGINT        NOT NULL PRIMARY KEY,
+  party       VARCHAR(64)   COLLATE utf8mb4_bin NOT NULL,
+  ask_id      BIGINT        NOT NULL,
+  seller_id   BIGINT        NOT NULL,
+  unit_price  DECIMAL(12,2) NOT NULL,
+  created_at  TIMESTAMP     NOT NULL DEFAULT CURRENT_TIMESTAMP,
+  details     VARCHAR(2048) NOT NULL,
+  buyer_party VARCHAR(64)   NOT NULL,
+  UNIQUE KEY by_ask (ask_id, party)
 ) /*!99999 POLICY (
+  SELECT (unit_price, details) BY (party, buyer_party),
   OWNER COLUMN party,
   INSERT CHECK (
     ABS(TIMESTAMPDIFF(MINUTE, created_at, LEDGER_TIME())) < 5
     AND party = (SELECT party FROM accounts WHERE id = NEW.seller_id)
-    AND LEDGER_TIME() < (SELECT closes_at FROM asks WHERE id = NEW.ask_id AND status = 'open' AND price_limit >= NEW.unit_price)),
-  UPDATE COLUMNS (unit_price),
-  UPDATE CHECK (
-    NEW.unit_price < OLD.unit_price
-    AND LEDGER_TIME() < (SELECT closes_at FROM asks WHERE id = NEW.ask_id AND status = 'open')),
+    AND LEDGER_TIME() < (SELECT closes_at FROM asks WHERE id = NEW.ask_id AND status = 'open' AND party = NEW.buyer_party)),
+  UPDATE COLUMNS (unit_price, details),
+  UPDATE CHECK (LEDGER_TIME() < (SELECT closes_at FROM asks WHERE id = NEW.ask_id AND status = 'open')),
   ALTER BY QUORUM
 ) */;
 
--- status: proposed (or withdrawn) by the buyer, signed and shipped by the seller, then settled by the buyer.
+-- status: proposed (or withdrawn) by the buyer, then signed, shipped and settled by the seller.
 -- Each side signs for itself and the terms never change, so buyer_party and seller_party agreed to a signed row.
--- The terms are those of the ask and of its lowest offer. Settling needs the payment in the seller's account.
+-- Only those two can read the amount, so the seller checks it before it signs, and the payment in its account before it settles.
 CREATE TABLE contracts (
   id           BIGINT        NOT NULL PRIMARY KEY,
   ask_id       BIGINT        NOT NULL,
@@ -98,24 +100,24 @@ CREATE TABLE contracts (
   UNIQUE KEY by_ask (ask_id),
   KEY by_buyer (buyer_id)
 ) /*!99999 POLICY (
+  SELECT (amount, details) BY (buyer_party, seller_party),
   INSERT CHECK (
     buyer_party = CURRENT_PARTY() AND seller_party <> CURRENT_PARTY() AND status = 'proposed'
     AND ABS(TIMESTAMPDIFF(MINUTE, created_at, LEDGER_TIME())) < 5
     AND EXISTS (SELECT 1 FROM asks WHERE id = NEW.ask_id AND status = 'contracted'
       AND party = NEW.buyer_party AND buyer_id = NEW.buyer_id AND quantity = NEW.quantity)
-    AND amount = quantity * (SELECT unit_price FROM offers WHERE id = NEW.offer_id
-      AND ask_id = NEW.ask_id AND party = NEW.seller_party AND seller_id = NEW.seller_id)
-    AND amount = quantity * (SELECT MIN(unit_price) FROM offers WHERE ask_id = NEW.ask_id)),
+    AND EXISTS (SELECT 1 FROM offers WHERE id = NEW.offer_id
+      AND ask_id = NEW.ask_id AND party = NEW.seller_party AND seller_id = NEW.seller_id)),
   UPDATE COLUMNS (status),
   UPDATE CHECK (
     CURRENT_PARTY() = CASE
       WHEN OLD.status = 'proposed' AND NEW.status = 'withdrawn' THEN OLD.buyer_party
       WHEN OLD.status = 'proposed' AND NEW.status = 'signed'    THEN OLD.seller_party
       WHEN OLD.status = 'signed'   AND NEW.status = 'shipped'   THEN OLD.seller_party
-      WHEN OLD.status = 'shipped'  AND NEW.status = 'settled'   THEN OLD.buyer_party
+      WHEN OLD.status = 'shipped'  AND NEW.status = 'settled'   THEN OLD.seller_party
     END
     AND (NEW.status <> 'settled'
-      OR EXISTS (SELECT 1 FROM accounts WHERE id = NEW.seller_id AND paid_contract_id = NEW.id AND paid_amount = NEW.amount))),
+      OR EXISTS (SELECT 1 FROM accounts WHERE id = NEW.seller_id AND paid_contract_id = NEW.id))),
   ALTER BY QUORUM
 ) */;
 

@@ -66,24 +66,26 @@ func TestExampleSchemaRefusesCheats(t *testing.T) {
 		{buyer, "INSERT INTO asks VALUES (1, CURRENT_PARTY(), 3, 7, 10, 45, 'open', NOW(), '', NOW() + INTERVAL 1 HOUR)", succeeds},
 		{buyer, "INSERT INTO asks VALUES (2, CURRENT_PARTY(), 2, 7, 10, 45, 'open', NOW(), '', NOW() + INTERVAL 1 HOUR)", isDenied},
 		{buyer, "INSERT INTO asks VALUES (2, CURRENT_PARTY(), 3, 7, 10, 45, 'open', NOW(), '', NOW() + INTERVAL 1 HOUR)", succeeds},
-		{supplier, "INSERT INTO offers VALUES (1, CURRENT_PARTY(), 1, 2, 41, NOW(), '')", succeeds},
+		{supplier, "INSERT INTO offers VALUES (1, CURRENT_PARTY(), 1, 2, 41, NOW(), '', 'party3')", succeeds},
 		{supplier, "UPDATE offers SET unit_price = 40 WHERE id = 1", succeeds},
-		{supplier, "UPDATE offers SET unit_price = 44 WHERE id = 1", isDenied},
+		{rival, "UPDATE offers SET unit_price = 44 WHERE id = 1", isDenied},
+		{rival, "SELECT unit_price FROM offers WHERE id = 1", sqlerror.CodeUnreadableValue},
+		{supplier, "SELECT price_limit FROM asks WHERE id = 1", sqlerror.CodeUnreadableValue},
+		{rival, "INSERT INTO offers VALUES (2, CURRENT_PARTY(), 1, 1, 43, NOW(), '', 'party2')", isDenied},
 		{supplier, "DELETE FROM offers WHERE id = 1", isDenied},
-		{rival, "INSERT INTO offers VALUES (2, CURRENT_PARTY(), 1, 1, 43, '2020-01-01', '')", isDenied},
-		{rival, "INSERT INTO offers VALUES (2, CURRENT_PARTY(), 77, 1, 43, NOW(), '')", isDenied},
-		{rival, "INSERT INTO offers VALUES (2, CURRENT_PARTY(), 1, 1, 43, NOW(), '')", succeeds},
-		{rival, "INSERT INTO offers VALUES (3, CURRENT_PARTY(), 1, 1, 44, NOW(), '')", sqlerror.CodeDuplicateEntry},
+		{rival, "INSERT INTO offers VALUES (2, CURRENT_PARTY(), 1, 1, 43, '2020-01-01', '', 'party3')", isDenied},
+		{rival, "INSERT INTO offers VALUES (2, CURRENT_PARTY(), 77, 1, 43, NOW(), '', 'party3')", isDenied},
+		{rival, "INSERT INTO offers VALUES (2, CURRENT_PARTY(), 1, 1, 43, NOW(), '', 'party3')", succeeds},
+		{rival, "INSERT INTO offers VALUES (3, CURRENT_PARTY(), 1, 1, 44, NOW(), '', 'party3')", sqlerror.CodeDuplicateEntry},
 	}...)
 	network.Replay.Now = network.Replay.Now.Add(time.Hour)
 	run([]partyStatement{
-		{rival, "INSERT INTO offers VALUES (3, CURRENT_PARTY(), 2, 1, 43, NOW(), '')", isDenied},
+		{rival, "INSERT INTO offers VALUES (3, CURRENT_PARTY(), 2, 1, 43, NOW(), '', 'party3')", isDenied},
 		{rival, "UPDATE offers SET unit_price = 39 WHERE id = 2", isDenied},
 		{buyer, "UPDATE asks SET closes_at = NOW() + INTERVAL 1 DAY", isDenied},
 
-		// The lowest offer wins, with its own terms.
-		{buyer, formatTransaction(closeAsk, "INSERT INTO contracts VALUES (1, 1, 2, 3, 1, 10, 430, 'proposed', NOW(), '', 'party3', 'party1')"), isDenied},
-		{buyer, formatTransaction(closeAsk, "INSERT INTO contracts VALUES (1, 1, 2, 3, 1, 10, 400, 'proposed', NOW(), '', 'party3', 'party1')"), isDenied},
+		// A contract has the parties and the quantity of an offer and its ask.
+		{buyer, formatTransaction(closeAsk, "INSERT INTO contracts VALUES (1, 1, 1, 3, 1, 10, 400, 'proposed', NOW(), '', 'party3', 'party1')"), isDenied},
 		{buyer, formatTransaction(closeAsk, "INSERT INTO contracts VALUES (1, 1, 1, 3, 2, 16, 640, 'proposed', NOW(), '', 'party3', 'party2')"), isDenied},
 		{buyer, formatTransaction(closeAsk, "INSERT INTO contracts VALUES (1, 1, 1, 3, 2, 10, 400, 'signed', NOW(), '', 'party3', 'party2')"), isDenied},
 		{buyer, "INSERT INTO contracts VALUES (1, 1, 1, 3, 2, 10, 400, 'proposed', NOW(), '', 'party3', 'party2')", isDenied},
@@ -110,15 +112,18 @@ func TestExampleSchemaRefusesCheats(t *testing.T) {
 		{rival, "INSERT INTO shipment_events VALUES (UNHEX(MD5('a')), 77, 'lost', NOW(), '')", isDenied},
 		{rival, "INSERT INTO shipment_events VALUES (UNHEX(MD5('a')), 2, 'arrived', NOW(), '')", succeeds},
 
-		// Settling needs the whole payment.
-		{buyer, settle, isDenied},
-		{buyer, formatTransaction("UPDATE accounts SET paid_contract_id = 1, paid_amount = 400 WHERE id = 2", settle), isDenied},
-		{buyer, formatTransaction(strings.ReplaceAll(debit, "400", "1"), strings.ReplaceAll(payment, "400", "1"), settle), isDenied},
-		{buyer, formatTransaction(payment, settle), isDenied},
-		{buyer, formatTransaction(debit, payment, "UPDATE accounts SET balance = 0 WHERE id > 1", settle), isDenied},
-		{buyer, formatTransaction(debit, payment, settle), succeeds},
+		// The seller settles, once it has a payment for the contract.
+		{supplier, settle, isDenied},
+		{buyer, "UPDATE accounts SET paid_contract_id = 1, paid_amount = 400 WHERE id = 2", isDenied},
+		{buyer, payment, isDenied},
+		{buyer, formatTransaction(debit, payment, "UPDATE accounts SET balance = 0 WHERE id > 1"), isDenied},
+		{buyer, formatTransaction(debit, payment, settle), isDenied},
+		{buyer, formatTransaction(debit, payment), succeeds},
+		{rival, "SELECT amount FROM contracts", sqlerror.CodeUnreadableValue},
+		{supplier, settle + " AND amount = (SELECT paid_amount FROM accounts WHERE id = 2)", succeeds},
 	}...)
 	require.Equal(t, "0.00,400.00,-400.00", sqltest.QueryText(t, connections[rival], "SELECT balance FROM accounts ORDER BY id"))
+	require.Equal(t, "settled", sqltest.QueryText(t, connections[rival], "SELECT status FROM contracts"))
 }
 
 // A dump lists tables by name, so most of their rules read a table that does not exist yet.
@@ -140,6 +145,9 @@ func TestExampleSchemaSurvivesADump(t *testing.T) {
 		expected, actual := objects.FindSchema("trade", name).Policy, objects.FindSchema("copy", name).Clone().Policy
 		for index := range actual.Sources {
 			actual.Sources[index].Database = strings.Replace(actual.Sources[index].Database, "copy", "trade", 1)
+		}
+		for index := range actual.ConfidentialRules {
+			actual.ConfidentialRules[index].ID = expected.ConfidentialRules[index].ID
 		}
 		require.Equal(t, expected, actual, name)
 	}

@@ -40,7 +40,7 @@ func testShell(t *testing.T, db *database) {
 		"SHOW DATABASES":                   `\| test_shell`,
 		"SHOW FULL TABLES":                 `\| shipment_events +\| BASE TABLE`,
 		"DESCRIBE prices":                  `\| unit_price +\| decimal\(12,2\) +\| NO`,
-		"SHOW INDEX FROM offers":           `\| by_ask +\| +2 \| unit_price`,
+		"SHOW INDEX FROM offers":           `\| by_ask +\| +2 \| party`,
 		`SHOW CREATE TABLE asks\G`:         "KEY `by_product`",
 		"SHOW PROCESSLIST":                 `SHOW PROCESSLIST`,
 		"use ledger\nSELECT DATABASE()":    `\| ledger`,

@@ -30,7 +30,7 @@ SELECT LEDGER_HEIGHT();`
 	offerScript = `
 DO WAIT_FOR_HEIGHT(%s, 60);
 INSERT INTO accounts (id, party, name) VALUES (2, 'party3', 'seller');
-INSERT INTO offers VALUES (1, 'party3', 4711, 2, 41.50, NOW(), '');`
+INSERT INTO offers VALUES (1, 'party3', 4711, 2, 41.50, NOW(), '', 'party1');`
 	contractScript = `
 BEGIN;
 UPDATE asks SET status = 'contracted' WHERE id = 4711;
@@ -80,7 +80,9 @@ func TestTradeIsSharedCountersignedDurableAndProvable(t *testing.T) {
 		SELECT a.status, o.unit_price, c.amount FROM contracts c JOIN asks a ON a.id = c.ask_id JOIN offers o ON o.id = c.offer_id;
 		SELECT party, outcome FROM ledger.transactions WHERE position = %d`, claims.Height, claims.Position)
 	const expectedRows = "1\ncontracted\t41.50\t1660.00\nparty1\tcommitted\n"
-	require.Equal(t, expectedRows, dev.runScript(t, "party2-replica3", readScript))
+	require.Equal(t, expectedRows, dev.runScript(t, "party3-replica3", readScript))
+	require.Equal(t, "1\nproposed\t0\n", dev.runScript(t, "party2-replica3",
+		fmt.Sprintf("SELECT WAIT_FOR_HEIGHT(%d, 60); SELECT status, IS_READABLE(amount) FROM contracts", claims.Height)))
 	for _, verifier := range dev.ListNodes(proof.RoleVerifier) {
 		clustertest.WaitUntil(t, func() error {
 			return verifier.CheckStatus(t.Context(), func(status httpapi.Status) bool { return status.CountersignedHeight >= claims.Height })

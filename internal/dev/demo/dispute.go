@@ -24,7 +24,7 @@ func (scenario *scenario) requestProofs(ctx context.Context) error {
 	scenario.printHeading("3. A dispute")
 	scenario.printText("%s invoices 48.00 and says that this was its list price. The current row supports that. "+
 		"%s says that its offer was the cheapest, and was changed or hidden.", supplier, competitor)
-	verifier, nodeErr := scenario.network.FindNode(supplier + "-verifier")
+	verifier, nodeErr := scenario.network.FindNode(buyer + "-verifier")
 	trust, trustErr := scenario.network.LoadTrust()
 	if err := cmp.Or(nodeErr, trustErr); err != nil {
 		return err
@@ -33,7 +33,7 @@ func (scenario *scenario) requestProofs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	scenario.printParagraph("An auditor requests proofs from %s. Any party will do, because no party can forge one.", supplier)
+	scenario.printParagraph("An auditor requests proofs from %s. No party can forge one, and this one can disclose the confidential offers that it received.", buyer)
 	contractTime, nextHeight := &scenario.contractReceipt.Header.Timestamp, scenario.contractReceipt.Height+1
 	for _, request := range []struct {
 		fileName string
@@ -42,7 +42,7 @@ func (scenario *scenario) requestProofs(ctx context.Context) error {
 	}{
 		{priceFileName, client.FetchRows, audit.Query{Table: "trade.prices", Key: []string{"7"}, Time: contractTime}},
 		{priceChangesFileName, client.FetchChanges, audit.Query{Table: "trade.prices", Key: []string{"7"}, FromHeight: nextHeight}},
-		{offersFileName, client.FetchRows, audit.Query{Table: "trade.offers", Index: "by_ask", Key: []string{"4711"}, Time: contractTime}},
+		{offersFileName, client.FetchRows, audit.Query{Table: "trade.offers", Index: "by_ask", Key: []string{"4711"}, Time: contractTime, Disclose: true}},
 		{offerChangesFileName, client.FetchChanges, audit.Query{Table: "trade.offers", FromHeight: nextHeight}},
 	} {
 		answer, err := request.fetch(ctx, request.query)
@@ -96,7 +96,7 @@ func (scenario *scenario) verifyEditedProof() error {
 	if err := cmp.Or(trustErr, readErr, parseErr); err != nil {
 		return err
 	}
-	document.Rows = document.Rows[1:]
+	document.Rows, document.Disclosures = document.Rows[1:], document.Disclosures[1:]
 	_, err := document.Verify(trust)
 	if !auditor.IsVerificationFailure(err) {
 		return errors.Join(errors.New("expected a verification failure for a proof with an omitted row"), err)

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	buyer, supplier, competitor = "party1", "party2", "party3"
-	receiptFileName             = "receipt.json"
+	buyer, supplier, competitor      = "party1", "party2", "party3"
+	receiptFileName                  = "receipt.json"
+	policyViolation, unreadableValue = 1142, 1143
 )
 
 // action is SQL that one party runs.
@@ -27,8 +28,8 @@ func (scenario *scenario) recordTrade(ctx context.Context) error {
 		action{supplier, "lists birch at 41.50", "INSERT INTO prices VALUES (7, 'birch', 41.50, 900)"},
 		action{buyer, "asks for 100 units (ask 4711)",
 			formatAccount(1) + "INSERT INTO asks VALUES (4711, CURRENT_PARTY(), 1, 7, 100, 45.00, 'open', NOW(), '', NOW() + INTERVAL 1 DAY)"},
-		action{supplier, "offers 41.50", formatAccount(2) + "INSERT INTO offers VALUES (1, CURRENT_PARTY(), 4711, 2, 41.50, NOW(), '')"},
-		action{competitor, "offers 43.00", formatAccount(3) + "INSERT INTO offers VALUES (2, CURRENT_PARTY(), 4711, 3, 43.00, NOW(), '')"},
+		action{supplier, "offers 41.50", formatAccount(2) + "INSERT INTO offers VALUES (1, CURRENT_PARTY(), 4711, 2, 41.50, NOW(), '', 'party1')"},
+		action{competitor, "offers 43.00", formatAccount(3) + "INSERT INTO offers VALUES (2, CURRENT_PARTY(), 4711, 3, 43.00, NOW(), '', 'party1')"},
 		action{buyer, "proposes a contract to " + supplier, `BEGIN;
 			INSERT INTO contracts VALUES (1, 4711, 1, 1, 2, 100, 4150.00, 'proposed', NOW(), '', CURRENT_PARTY(), '` + supplier + `');
 			UPDATE asks SET status = 'contracted' WHERE id = 4711;
@@ -54,7 +55,12 @@ func (scenario *scenario) recordTrade(ctx context.Context) error {
 	if err := scenario.runActions(ctx, action{supplier, "raises its list price to 48.00", "UPDATE prices SET unit_price = 48.00 WHERE id = 7"}); err != nil {
 		return err
 	}
-	return scenario.runForbiddenActions(ctx,
+	err = scenario.runForbiddenActions(ctx, unreadableValue, "refused: it is confidential",
+		action{competitor, "reads its rival's offer", "SELECT unit_price FROM offers WHERE id = 1"})
+	if err != nil {
+		return err
+	}
+	return scenario.runForbiddenActions(ctx, policyViolation, "refused by the table's rules",
 		action{competitor, "lowers its old offer to 39.00", "UPDATE offers SET unit_price = 39.00 WHERE id = 2"},
 		action{supplier, "credits itself 5,000,000", "UPDATE accounts SET balance = balance + 5000000 WHERE id = 2"})
 }
@@ -64,14 +70,13 @@ func formatAccount(id int) string {
 	return fmt.Sprintf("INSERT INTO accounts (id, party, name) VALUES (%d, CURRENT_PARTY(), 'clearing');", id)
 }
 
-// runForbiddenActions fails unless a policy refuses each action.
-func (scenario *scenario) runForbiddenActions(ctx context.Context, actions ...action) error {
-	const policyViolation = 1142
+// runForbiddenActions fails unless each action gets the error expectedNumber, which explanation describes.
+func (scenario *scenario) runForbiddenActions(ctx context.Context, expectedNumber uint16, explanation string, actions ...action) error {
 	for _, action := range actions {
-		if err := scenario.commitScript(ctx, action.party, action.script); sqlclient.GetErrorNumber(err) != policyViolation {
-			return errors.Join(fmt.Errorf("%s %s: expected error %d", action.party, action.description, policyViolation), err)
+		if err := scenario.commitScript(ctx, action.party, action.script); sqlclient.GetErrorNumber(err) != expectedNumber {
+			return errors.Join(fmt.Errorf("%s %s: expected error %d", action.party, action.description, expectedNumber), err)
 		}
-		fmt.Fprintf(scenario.output, "     %s %-34s refused by the table's rules\n", action.party, action.description)
+		fmt.Fprintf(scenario.output, "     %s %-34s %s\n", action.party, action.description, explanation)
 	}
 	return nil
 }
