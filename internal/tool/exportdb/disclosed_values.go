@@ -63,7 +63,7 @@ func (disclosed *disclosedValues) replaceCells(schema *table.Schema, values []ta
 func (disclosed *disclosedValues) addPayload(cell *table.Cell, plaintext []byte) error {
 	authorship := confidential.Authorship{NetworkID: disclosed.networkID, Author: cell.Author}
 	content, key := authorship.Encrypt(plaintext)
-	cell.Position, cell.Length, cell.ReaderSet, cell.WrappedKey = disclosed.size+1, uint32(len(content)), 0, confidential.PublicSetKey.WrapKey(key, &cell.Hash)
+	cell.Position, cell.Length, cell.ReaderSet, cell.WrappedKey = disclosed.size+1, uint32(len(content)), 0, confidential.PublicSetKey.WrapKey(key)
 	disclosed.size += uint64(len(content))
 	_, err := disclosed.writer.Write(content)
 	return err
