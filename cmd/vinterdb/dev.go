@@ -47,6 +47,8 @@ func newDevCommand() *cobra.Command {
 	links := flags.StringArray("link", nil, "give a party its own link, such as party2,round-trip=200ms,mbit=20,loss-percent=1,dip=5s,dip-interval=30s,dip-mbit=1; repeatable")
 	flags.IntVar(&options.CoresPerPartyNode, "cores-per-node", 0, "pin each replica node and verifier to this many cores of its own, the highest-numbered ones")
 	flags.IntVar(&options.CacheMiB, "cache-mib", 0, "set storage.cache_mib of every node")
+	flags.StringVar(&options.ArchiveURL, "archive-url", "", "give each party and log node a storage.archive_url below this file:// or s3:// URL")
+	flags.Int64Var(&options.MaxLocalMiB, "max-local-mib", 0, "set storage.max_local_mib of every replica node and verifier; needs --archive-url")
 	flags.Var(&options.HistoryRetention, "history-retention", "set storage.history_retention of every node: a duration, or all")
 
 	command.RunE = func(*cobra.Command, []string) (err error) {

@@ -60,6 +60,9 @@ func (executor *executor) findLastEvictedWrite(id table.ID) (proof.Height, error
 	}
 	if count := getVersionCount(cache.summaries, id); count > 0 && cache.lastHeights[id] == 0 {
 		version, err := executor.window.store.ReadVersion(id, proof.VersionIndex(count-1))
+		for executor.store.WaitForArchive(err) {
+			version, err = executor.store.ReadVersion(id, proof.VersionIndex(count-1))
+		}
 		if err != nil {
 			return 0, err
 		}

@@ -106,20 +106,12 @@ func (window *window) loadTable(target *generation, written *catalog.Table, end 
 // loadVersions adds the versions in [first, end), and returns the weight of those above weighedHeight.
 func (writes *tableWrites) loadVersions(store *state.Store, schema *table.Schema, first, end uint64, weighedHeight proof.Height) (weight uint64, err error) {
 	id := schema.ID
-	preloadPredecessors(store, id, proof.VersionIndex(first), proof.VersionIndex(end))
 	var entries entryList
-	for version, err := range store.ReadVersions(id, proof.VersionIndex(first), proof.VersionIndex(end)) {
+	for version, err := range store.AwaitChanges(id, proof.VersionIndex(first), proof.VersionIndex(end)) {
 		if err != nil {
 			return 0, err
 		}
-		change := rowChange{schema: schema, key: version.Key, newRow: version.Row, columns: version.Columns}
-		if version.HasPrevious {
-			previous, err := store.ReadVersion(id, version.Previous)
-			if err != nil {
-				return 0, err
-			}
-			change.oldRow = previous.Row
-		}
+		change := rowChange{schema: schema, key: version.Key, oldRow: version.OldRow, newRow: version.Row, columns: version.Columns}
 		entries.reset()
 		if err := entries.addChange(&change); err != nil {
 			return 0, fmt.Errorf("%w: version %d of table ID %d has no valid index entries: %s", state.ErrCorrupt, version.Index, id, err.Error())
@@ -129,29 +121,6 @@ func (writes *tableWrites) loadVersions(store *state.Store, schema *table.Schema
 		}
 	}
 	return weight, nil
-}
-
-// preloadPredecessors reads in parallel the older versions that those in [first, end) replaced. After a restart
-// they are thousands of random disk reads.
-func preloadPredecessors(store *state.Store, id table.ID, first, end proof.VersionIndex) {
-	var predecessors []proof.VersionIndex
-	for version, err := range store.ReadVersions(id, first, end) {
-		if err != nil {
-			break // loadTable repeats the error.
-		}
-		if version.HasPrevious && version.Previous < first {
-			predecessors = append(predecessors, version.Previous)
-		}
-	}
-	for indexes := range slices.Chunk(predecessors, state.MaxPreloadCount) {
-		store.PreloadVersions(func(yield func(table.ID, proof.VersionIndex) bool) {
-			for _, index := range indexes {
-				if !yield(id, index) {
-					return
-				}
-			}
-		})
-	}
 }
 
 func (window *window) getNewest() *generation { return window.generations[len(window.generations)-1] }

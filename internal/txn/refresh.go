@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -74,7 +75,7 @@ func (transaction *Transaction) refreshSnapshot(maxCost int) error {
 	for _, accessed := range transaction.tables {
 		if isValid, err := check.validateTable(accessed); err != nil || !isValid {
 			transaction.hasFailedRefresh = true
-			if errors.Is(err, readthrough.ErrUnavailable) {
+			if errors.Is(err, readthrough.ErrUnavailable) || errors.Is(err, archive.ErrUnavailable) {
 				return nil // The transaction stays on its snapshot, and replay decides.
 			}
 			return err

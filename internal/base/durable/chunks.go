@@ -118,8 +118,10 @@ func (list *ChunkList) removeChunks(first, end uint64) error {
 	list.starts.Store(new(slices.Concat(starts[:max(lower, 1)], starts[max(upper, 1):])))
 	list.mutex.Unlock()
 	for _, start := range starts[lower:upper] {
-		if err := list.fileSystem.Remove(list.getPath(start)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+		for _, suffix := range [...]string{"", SealedSuffix} {
+			if err := list.fileSystem.Remove(list.getPath(start) + suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
 		}
 	}
 	return nil
@@ -146,8 +148,8 @@ func (list *ChunkList) DiscardBefore(offset, size, maxWastedBytes uint64) error 
 	wastedBytes, restBytes := offset-chunk.Start, max(min(chunk.End, size), offset)-offset
 	if restBytes > 0 && wastedBytes > max(maxWastedBytes, minWastePerCopiedByte*restBytes) {
 		source, err := list.fileSystem.Open(list.getPath(chunk.Start))
-		if chunk.Start == 0 && errors.Is(err, fs.ErrNotExist) {
-			return nil // The first chunk is always listed, also in a file that starts after offset.
+		if errors.Is(err, fs.ErrNotExist) { // It is sealed, or the first one, which is also listed in a file that starts after offset.
+			return list.removeChunks(0, chunk.Start)
 		} else if err != nil {
 			return err
 		}

@@ -40,6 +40,10 @@ type Options struct {
 	CacheMiB int
 	// HistoryRetention sets storage.history_retention of every node, if it is not 0.
 	HistoryRetention nodeconfig.Retention
+	// ArchiveURL, if set, gives each party and each log node a storage.archive_url below it, with its name.
+	ArchiveURL string
+	// MaxLocalMiB sets storage.max_local_mib of every party node, if it is not 0. A new network's bases get a matching size.
+	MaxLocalMiB int64
 
 	// EditGenesis and EditConfig, if set, change a new genesis file and each node's configuration.
 	EditGenesis func(*proof.Genesis)
@@ -74,6 +78,9 @@ func Open(options Options) (_ *Cluster, err error) {
 	if options.RoundTrip < 0 || options.CoresPerPartyNode < 0 || options.CacheMiB < 0 {
 		return nil, fmt.Errorf("round-trip=%v, cores-per-node=%d and cache-mib=%d must not be negative",
 			options.RoundTrip, options.CoresPerPartyNode, options.CacheMiB)
+	}
+	if err := options.checkStorage(); err != nil {
+		return nil, err
 	}
 	c := &Cluster{options: options, processes: map[string]*process{}}
 	c.DataDirectory, err = filepath.Abs(options.DataDirectory)

@@ -106,6 +106,7 @@ func (c *Cluster) prepareFiles(plans []nodePlan, peerAddresses map[string]map[st
 
 func (c *Cluster) createGenesis(path string, plans []nodePlan) (_ *proof.Genesis, err error) {
 	genesis := &proof.Genesis{Version: proof.FormatVersion, Name: "dev", Limits: proof.DefaultLimits(), Databases: []string{Database}}
+	c.options.scaleBases(&genesis.Limits)
 	for _, plan := range plans {
 		plan.PublicKey, err = loadOrGenerateKey(c.GetKeyFile(plan.Name))
 		if err != nil {
@@ -167,6 +168,7 @@ func (c *Cluster) prepareNode(plan nodePlan, peerAddresses map[string]string) (N
 	config.PeerAddresses = peerAddresses
 	config.Storage.CacheMiB = cmp.Or(c.options.CacheMiB, config.Storage.CacheMiB, sharedMachineCacheMiB)
 	config.Storage.HistoryRetention = cmp.Or(c.options.HistoryRetention, config.Storage.HistoryRetention)
+	c.options.configureStorage(plan, &config.Storage)
 	if c.options.EditConfig != nil {
 		c.options.EditConfig(plan.Name, &config)
 	}

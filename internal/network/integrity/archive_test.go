@@ -47,7 +47,7 @@ func TestOldSegmentsAreArchivedAndKeepProofsValid(t *testing.T) {
 	const day = 24 * time.Hour
 	directory, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	config := nodeconfig.Config{DataDirectory: directory, Storage: nodeconfig.StorageConfig{ArchiveDirectory: t.TempDir(), ArchiveAfterDays: 90}}
-	sealed, err := config.NewArchive(vfs.Default)
+	sealed, err := config.NewArchive(vfs.Default, nil)
 	require.NoError(t, err)
 	countFiles := func(elements ...string) int {
 		paths, _ := filepath.Glob(filepath.Join(elements...))

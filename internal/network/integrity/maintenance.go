@@ -65,16 +65,20 @@ func chooseSealingAge(runtime *node.Runtime) (age time.Duration, isEnabled bool)
 	case dayCount > 0:
 		return time.Duration(min(dayCount, math.MaxUint16)) * 24 * time.Hour, true
 	}
-	return time.Duration(runtime.Retention), hasRetention
+	return time.Duration(runtime.Retention), hasRetention || runtime.Config.Storage.MaxLocalMiB != 0
 }
 
 // sealPeriodically only logs a failure: the segments stay as they are, and the node keeps working.
 func sealPeriodically(ctx context.Context, runtime *node.Runtime, store *ledger.Store, age time.Duration, getMaxHeight func() proof.Height) error {
 	for {
-		if err := notify.Sleep(ctx, runtime.Retention.ChoosePassInterval()); err != nil {
+		if err := notify.Sleep(ctx, runtime.ChoosePassInterval()); err != nil {
 			return err
 		}
-		if err := store.SealBefore(ctx, proof.NewTimestamp(runtime.Now().Add(-age)), getMaxHeight()); err != nil && ctx.Err() == nil {
+		err := store.SealBefore(ctx, proof.NewTimestamp(runtime.Now().Add(-age)), getMaxHeight())
+		if excessHeight := runtime.GetExcessHeight(); err == nil && excessHeight > 0 {
+			err = store.SealBefore(ctx, math.MaxInt64, excessHeight) // getMaxHeight may advance only once the node has space again.
+		}
+		if err != nil && ctx.Err() == nil {
 			runtime.Logger.Error("seal ledger segments", "error", err)
 		}
 	}

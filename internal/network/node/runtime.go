@@ -67,6 +67,7 @@ type Runtime struct {
 	operatorTokenHash  [sha256.Size]byte
 	throttleSource     atomic.Pointer[func() []admission.Throttle]
 	tokenAuthenticator atomic.Pointer[func(string) (httpapi.Grant, error)]
+	excessHeight       atomic.Uint64
 	statusSource       atomic.Pointer[func() httpapi.Status]
 }
 
@@ -151,7 +152,7 @@ func newRuntime(config nodeconfig.Config, logger *slog.Logger) (*Runtime, error)
 	if runtime.Now == nil {
 		runtime.Now = time.Now
 	}
-	runtime.Disk = diskspace.Open(runtime.FS, config.DataDirectory, runtime.Logger)
+	runtime.Disk = diskspace.Open(runtime.FS, config.DataDirectory, uint64(config.Storage.MaxLocalMiB)<<20, runtime.Logger)
 	if err := runtime.loadSecrets(); err != nil {
 		return nil, err
 	}
@@ -165,7 +166,7 @@ func newRuntime(config nodeconfig.Config, logger *slog.Logger) (*Runtime, error)
 	}
 	runtime.Retention, err = runtime.selectRetention()
 	if err == nil {
-		runtime.Archive, err = config.NewArchive(fs)
+		runtime.Archive, err = config.NewArchive(fs, runtime.Disk.GetUrgency)
 	}
 	if err != nil {
 		return nil, err

@@ -81,6 +81,8 @@ type StorageConfig struct {
 	HistoryRetention  Retention `toml:"history_retention,omitzero"`
 	// ArchiveURL receives sealed history. Without it, that stays in the data directory.
 	ArchiveURL string `toml:"archive_url,omitempty"`
+	// MaxLocalMiB, unless 0, bounds the data directory of a replica node or verifier. What does not fit moves to ArchiveURL.
+	MaxLocalMiB int64 `toml:"max_local_mib,omitzero"`
 	// ArchiveDirectory is the default of ArchiveURL, and holds the segments that an earlier release moved there.
 	// ArchiveAfterDays, if set, is the age at which ledger segments are sealed.
 	ArchiveDirectory string `toml:"archive_dir,omitempty"`
@@ -150,6 +152,7 @@ func (config *Config) validate() error {
 		config.Storage.ScrubMiBPerSecond, config.Storage.ArchiveAfterDays); smallest < 0 {
 		problems = append(problems, fmt.Errorf("a setting under [sql] or [storage] is %d, expected 0 or more", smallest))
 	}
+	problems = append(problems, config.Storage.validateLocalLimit())
 	if config.Storage.ArchiveURL != "" {
 		problems = append(problems, archive.CheckURL(config.Storage.ArchiveURL))
 	}

@@ -181,7 +181,11 @@ func (subscriber *Subscriber) acceptGroup(ctx context.Context, group receivedGro
 		return err
 	}
 	if waitForSpace := subscriber.config.WaitForSpace; waitForSpace != nil {
-		if err := waitForSpace(ctx); err != nil {
+		byteCount := 0
+		for _, batch := range group.batches {
+			byteCount += len(batch.Encoded)
+		}
+		if err := waitForSpace(ctx, byteCount); err != nil {
 			return err
 		}
 	}

@@ -78,7 +78,7 @@ func TestNodeStopsFetchingWhileItsDiskIsFull(t *testing.T) {
 	log.startHeartbeats()
 	var isWaiting atomic.Bool
 	hasSpace := make(chan struct{})
-	node.config.WaitForSpace = func(ctx context.Context) error {
+	node.config.WaitForSpace = func(ctx context.Context, _ int) error {
 		isWaiting.Store(true)
 		select {
 		case <-hasSpace:

@@ -45,7 +45,7 @@ type SubscriberConfig struct {
 	// IsOverloaded may be nil. While it returns true, Server forwards no heartbeats, and a sibling fetches for the party.
 	IsOverloaded func() bool
 	// WaitForSpace, if not nil, precedes each append.
-	WaitForSpace func(context.Context) error
+	WaitForSpace func(ctx context.Context, byteCount int) error
 	// OnEarlyBatch, if not nil, receives batches that no checkpoint may ever cover. It must not block, and is called concurrently.
 	OnEarlyBatch func(*proof.Batch)
 }

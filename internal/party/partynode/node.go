@@ -14,7 +14,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/node"
-	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/party/payloadsync"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
@@ -61,10 +60,11 @@ type Node struct {
 	// Hashes finds the party's transactions by hash.
 	Hashes *hashindex.Indexer
 
-	history     *verifierclient.HistoryClient
-	tokenGate   tokenGate
-	replayMeter *replayMeter
-	roots       *rootChecker // nil on a verifier
+	history          *verifierclient.HistoryClient
+	replayFetchSlots chan struct{}
+	tokenGate        tokenGate
+	replayMeter      *replayMeter
+	roots            *rootChecker // nil on a verifier
 	// isRebuilding is set while a damaged state awaits its replacement.
 	isRebuilding        atomic.Bool
 	runtime             *node.Runtime
@@ -87,7 +87,7 @@ type Node struct {
 
 // Open opens the stores in the node's data directory. Nothing advances until Run.
 func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, error) {
-	partyNode := &Node{runtime: runtime, options: options, history: verifierclient.NewHistoryClient(runtime)}
+	partyNode := &Node{runtime: runtime, options: options, history: verifierclient.NewHistoryClient(runtime), replayFetchSlots: make(chan struct{}, maxReplayFetches)}
 	server, err := partyNode.openStores(ctx)
 	if err != nil {
 		partyNode.history.Close()
@@ -115,6 +115,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	runtime.SetTokenAuthenticator(partyNode.tokenGate.authenticateToken)
 	runtime.ServeMembership(store)
 	statesync.Serve(runtime.Endpoint, partyNode.State)
+	partyNode.registerOffloadMetrics()
 	partyNode.replayMeter = newReplayMeter(partyNode)
 	runtime.Metrics.MustRegister(usageCollector{store, partyNode.State}, partyNode.replayMeter)
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", partyNode.committedCount.Load)
@@ -164,7 +165,10 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 	})
 	group.Go(func() error { return partyNode.Hashes.Run(ctx) })
 	group.Go(func() error { return partyNode.tokenGate.saveHeightWhenOpen(ctx) })
-	if partyNode.runtime.Retention != nodeconfig.RetainAll {
+	if partyNode.State.UsesObjects() {
+		group.Go(func() error { return partyNode.offloadPeriodically(ctx) })
+	}
+	if partyNode.chooseChunkBytes() > 0 {
 		group.Go(func() error { return partyNode.prunePeriodically(ctx) })
 	}
 	if initialLedgerHeight == 0 && partyNode.prunesHistory() {

@@ -9,8 +9,28 @@ import (
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
 )
+
+const (
+	maxSubstituteCount = 4096
+	// maxReplayFetches stays below the requests that one peer accepts from a node.
+	maxReplayFetches = 8
+)
+
+// fetchForReplay gets the group of a version from a peer. The party's own nodes come last, because they share its archive.
+func (partyNode *Node) fetchForReplay(ctx context.Context, record state.SealedRecord) (canRetry bool) {
+	partyNode.replayFetchSlots <- struct{}{}
+	defer func() { <-partyNode.replayFetchSlots }()
+	client := partyNode.getStateClient()
+	client.ListPeers = func() []proof.Node {
+		peers := slices.DeleteFunc(partyNode.listStatePeers(), func(peer proof.Node) bool { return peer.Role != proof.RoleVerifier && peer.Party != client.Party })
+		slices.Reverse(peers)
+		return peers
+	}
+	return client.NewSealedReader(ctx, partyNode.State).FetchSubstitutes(record, recordlog.GroupLength) == nil
+}
 
 // NewSealedReader returns a reader of State that asks the other verifiers during an outage of the archive.
 func (partyNode *Node) NewSealedReader(ctx context.Context) *statesync.SealedReader {
@@ -28,7 +48,7 @@ func (partyNode *Node) FetchSubstitutes(ctx context.Context, readErr error) (can
 	if batch, isBatch := errors.AsType[*ledger.UnavailableError](readErr); isBatch {
 		err = integrity.FetchSubstitutes(ctx, partyNode.runtime, partyNode.Ledger, batch.Height)
 	} else if record, isRecord := errors.AsType[*state.UnavailableError](readErr); isRecord {
-		err = partyNode.NewSealedReader(ctx).FetchSubstitutes(record.SealedRecord)
+		err = partyNode.NewSealedReader(ctx).FetchSubstitutes(record.SealedRecord, maxSubstituteCount)
 	} else {
 		return false
 	}

@@ -1,6 +1,7 @@
 package partynode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -18,6 +19,7 @@ const (
 	lowDiskPassInterval = time.Second
 	// A replica node deletes history in chunks of at most 1/minChunksPerDisk of its disk, unless that is below minChunkBytes.
 	minChunksPerDisk, minChunkBytes = 256, 64 << 10
+	maxChunkBytes                   = 32 << 20
 )
 
 func (partyNode *Node) prunesHistory() bool {
@@ -27,8 +29,8 @@ func (partyNode *Node) prunesHistory() bool {
 // chooseChunkBytes returns the unit in which history is deleted or sealed, or 0 if none is.
 func (partyNode *Node) chooseChunkBytes() uint64 {
 	chunkBytes, diskBytes := partyNode.runtime.Retention.ChooseChunkBytes(), partyNode.runtime.Disk.GetTotalBytes()
-	if partyNode.prunesHistory() && diskBytes > 0 {
-		return min(chunkBytes, max(diskBytes/minChunksPerDisk, minChunkBytes))
+	if partyNode.prunesHistory() && diskBytes > 0 || partyNode.getMaxLocalBytes() > 0 {
+		return min(cmp.Or(chunkBytes, maxChunkBytes), max(diskBytes/minChunksPerDisk, minChunkBytes))
 	}
 	return chunkBytes
 }
@@ -57,8 +59,7 @@ func (partyNode *Node) getMaxSealedBatchHeight() proof.Height {
 
 // prunePeriodically only logs a failure, because it costs nothing but disk space. A failed store stops the node itself.
 func (partyNode *Node) prunePeriodically(ctx context.Context) error {
-	interval := partyNode.runtime.Retention.ChoosePassInterval()
-	for delay, isFailing := interval, false; ; {
+	for delay, isFailing := partyNode.runtime.ChoosePassInterval(), false; ; {
 		levelChanged := partyNode.runtime.Disk.Changed()
 		if partyNode.runtime.Disk.GetLevel() >= diskspace.Low {
 			delay = min(delay, lowDiskPassInterval)
@@ -69,22 +70,24 @@ func (partyNode *Node) prunePeriodically(ctx context.Context) error {
 		case <-levelChanged:
 		case <-time.After(delay):
 		}
+		evictionErr := partyNode.evictVersions()
 		isDone, err := partyNode.pruneHistory(ctx)
+		err = errors.Join(evictionErr, err)
 		partyNode.pruningPassCount.Add(1)
 		if err != nil && !isFailing && ctx.Err() == nil {
 			partyNode.runtime.Logger.Warn("pruning is suspended", "error", err)
 		}
-		delay, isFailing = interval, err != nil
+		delay, isFailing = partyNode.runtime.ChoosePassInterval(), err != nil
 		if !isDone && !isFailing {
 			delay = 0
 		}
 	}
 }
 
-// findExpiredHeight returns the newest height that is older than retention and that a restart does not read.
+// findExpiredHeight returns the newest height that is older than retention, or exceeds the local limit, and that a restart does not read.
 func (partyNode *Node) findExpiredHeight(retention nodeconfig.Retention) (proof.Height, error) {
 	height, err := partyNode.Ledger.FindHeightByTime(proof.NewTimestamp(partyNode.runtime.Now().Add(-time.Duration(retention))))
-	return min(height, partyNode.getRestartHeight()), err
+	return min(max(height, partyNode.runtime.GetExcessHeight()), partyNode.getRestartHeight()), err
 }
 
 // pruneHistory deletes what is older than the retention, has a quorum's signatures, and is durable at the party's verifier.

@@ -9,6 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -19,17 +20,22 @@ const (
 
 // replayLedger applies every batch above the state's height.
 func (partyNode *Node) replayLedger(ctx context.Context, onApplied func(*proof.Batch, *replay.Result) error) error {
+	partyNode.State.SetSubstituteSource(func(record state.SealedRecord) bool { return partyNode.fetchForReplay(ctx, record) })
 	replayer, err := replay.New(partyNode.State, partyNode.runtime.Genesis, replay.Options{})
 	if err != nil {
 		return err
 	}
 	partyNode.replayer.Store(replayer)
 	defer partyNode.replayer.Store(nil)
+	limiter := partyNode.newReadAheadLimiter()
 	readBatch := func(ctx context.Context, height proof.Height) (*proof.Batch, *proof.Membership, error) {
 		if err := partyNode.runtime.Disk.WaitUntilBelow(ctx, diskspace.ReplayStopped); err != nil {
 			return nil, nil, err
 		}
 		batch, err := partyNode.WaitForBatch(ctx, height)
+		if err == nil {
+			err = limiter.addBatch(ctx, batch)
+		}
 		return batch, partyNode.Ledger.Membership().At(height), err
 	}
 	return replayer.Run(ctx, readBatch, func(batch *proof.Batch, result *replay.Result) error {

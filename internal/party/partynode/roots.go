@@ -17,6 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -138,7 +139,7 @@ func (checker *rootChecker) compareRoots(ctx context.Context, statement proof.St
 		return nil, false, err
 	}
 	resultRoot, err := partyNode.State.ResultRootAt(statement.LastHeight)
-	if errors.Is(err, readthrough.ErrUnavailable) {
+	if errors.Is(err, readthrough.ErrUnavailable) || errors.Is(err, archive.ErrUnavailable) {
 		return nil, false, nil
 	} else if err != nil {
 		return nil, false, err

@@ -97,9 +97,10 @@ func (partyNode *Node) getStateOptions() state.Options {
 	runtime := partyNode.runtime
 	return state.Options{
 		Directory: runtime.GetDataPath(StateDirectoryName), FS: runtime.FS, Logger: runtime.Logger,
-		CacheBytes: int64(runtime.Config.Storage.CacheMiB) << 20,
-		BeforeSync: func(proof.Height) error { return partyNode.Ledger.Sync() },
-		ChunkBytes: partyNode.chooseChunkBytes(), Archive: runtime.Archive, History: partyNode.history.GetSource(verifierclient.HistoryState),
+		CacheBytes:    int64(runtime.Config.Storage.CacheMiB) << 20,
+		MaxLocalBytes: partyNode.getMaxLocalBytes(),
+		BeforeSync:    func(proof.Height) error { return partyNode.Ledger.Sync() },
+		ChunkBytes:    partyNode.chooseChunkBytes(), Archive: runtime.Archive, History: partyNode.history.GetSource(verifierclient.HistoryState),
 	}
 }
 

@@ -155,9 +155,9 @@ func (fetchPatches patchRangeFetcher) visitGroups(request state.PatchRequest, en
 	})
 }
 
-// FetchSubstitutes passes the group of record and some later ones to state.Store.AddSubstitutes.
-func (reader *SealedReader) FetchSubstitutes(record state.SealedRecord) error {
-	const maxRecordCount, maxBytes = 4096, 2 << 20
+// FetchSubstitutes passes the group of record and later ones, up to maxRecordCount records, to state.Store.AddSubstitutes.
+func (reader *SealedReader) FetchSubstitutes(record state.SealedRecord, maxRecordCount uint64) error {
+	const maxBytes = 2 << 20
 	request, found := reader.store.FindSealedGroup(record.Table, record.Index)
 	if !found {
 		return fmt.Errorf("record %+v is not sealed", record)

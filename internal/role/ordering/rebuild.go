@@ -27,7 +27,7 @@ func OpenOfflineLedger(config nodeconfig.Config, genesis *proof.Genesis) (*Offli
 	if err := durable.MakeDirectory(fileSystem, config.DataDirectory); err != nil {
 		return nil, err
 	}
-	sealed, err := config.NewArchive(fileSystem)
+	sealed, err := config.NewArchive(fileSystem, nil)
 	if err != nil {
 		return nil, err
 	}

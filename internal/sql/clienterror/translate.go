@@ -9,6 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/internal/txn/keyring"
@@ -23,6 +24,7 @@ var sentinelCodes = []struct {
 }{
 	{txn.ErrStale, sqlerror.CodeWriteRefused},
 	{readthrough.ErrUnavailable, sqlerror.CodeWriteRefused}, // The client should likewise wait or use another node.
+	{archive.ErrUnavailable, sqlerror.CodeWriteRefused},
 	{catalog.ErrAmbiguousConversion, sqlerror.CodeNotSupported},
 	{format.ErrInactive, sqlerror.CodeNotSupported},
 	{txn.ErrOverloaded, sqlerror.CodeOverloaded},

@@ -20,6 +20,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
@@ -37,6 +38,7 @@ const (
 	markerContent = "Sealed VinterDB history. Do not change or delete these objects.\n"
 
 	defaultCacheBytes = 64 << 20
+	sealedCacheBytes  = 32 << 20
 	// indexCacheBytes holds the indexes of 130 million frames. Two billion rows and their index entries have about 100 million.
 	indexCacheBytes = 512 << 20
 	maxPrefetches   = 32
@@ -61,6 +63,8 @@ type Options struct {
 	URL string
 	// CacheBytes bounds the cached frames. It grows on demand, and the default is 64 MiB.
 	CacheBytes int64
+	// GetUrgency, if set, returns a value from 0 to 1 that grows as the local disk fills.
+	GetUrgency func() float64
 }
 
 // Archive is safe for concurrent use.
@@ -70,6 +74,7 @@ type Archive struct {
 	remote  objectStore // nil without a URL.
 	// frames has verified content, and indexes has the frameIndex of an object under index 0.
 	frames, indexes *byteCache
+	sealedFrames    *byteCache
 
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -88,7 +93,7 @@ type Archive struct {
 func New(options Options) (*Archive, error) {
 	archive := &Archive{
 		options: options, local: directoryStore{options.FS, options.Directory},
-		frames: newByteCache(cmp.Or(options.CacheBytes, defaultCacheBytes)), indexes: newByteCache(indexCacheBytes),
+		frames: newByteCache(cmp.Or(options.CacheBytes, defaultCacheBytes)), indexes: newByteCache(indexCacheBytes), sealedFrames: newByteCache(sealedCacheBytes),
 		readSlots: make(chan struct{}, maxRemoteReads), prefetchSlots: make(chan struct{}, maxPrefetches), uploadSlots: make(chan struct{}, maxUploads),
 	}
 	if options.URL != "" {
@@ -109,10 +114,27 @@ func (archive *Archive) Close() { archive.endLifetime() }
 func (archive *Archive) ClearCache() {
 	archive.frames.clear()
 	archive.indexes.clear()
+	archive.ClearSealedCache()
 }
+
+// ClearSealedCache is ClearCache for sealed files alone.
+func (archive *Archive) ClearSealedCache() { archive.sealedFrames.clear() }
 
 // IsRemote reports whether Options.URL is set.
 func (archive *Archive) IsRemote() bool { return archive.remote != nil }
+
+// GetUrgency is a pacing.Pacer's function of that name for work that frees the local disk.
+func (archive *Archive) GetUrgency() float64 {
+	if archive.options.GetUrgency == nil {
+		return 0
+	}
+	return archive.options.GetUrgency()
+}
+
+// WaitForRetry pauses before the next attempt after ErrUnavailable. It returns false after Close.
+func (archive *Archive) WaitForRetry() (canRetry bool) {
+	return notify.Sleep(archive.lifetime, probeInterval) == nil
+}
 
 // IsFailing reports whether the last Upload failed.
 func (archive *Archive) IsFailing() bool { return archive.isFailing.Load() }
@@ -187,10 +209,13 @@ func (archive *Archive) Upload(ctx context.Context) (err error) {
 	}
 	readErr := archive.repeatFailedRead(ctx)
 	names, err := archive.listLocalObjects(objectSuffix, framedSuffix)
-	for ; len(names) > 0 && err == nil; names = names[1:] {
-		err = errors.Join(archive.uploadObject(ctx, names[0]), ctx.Err())
+	uploads, ctx := errgroup.WithContext(ctx)
+	uploads.SetLimit(maxUploads / 2)
+	for ; len(names) > 0 && ctx.Err() == nil; names = names[1:] {
+		name := names[0]
+		uploads.Go(func() error { return cmp.Or(ctx.Err(), archive.uploadObject(ctx, name)) })
 	}
-	return errors.Join(readErr, err)
+	return errors.Join(readErr, err, uploads.Wait())
 }
 
 func (archive *Archive) uploadObject(ctx context.Context, name string) error {

@@ -107,7 +107,7 @@ func (file *File) ReadAt(destination []byte, offset int64) (length int, _ error)
 // readFrame fetches several frames with one request for a sequential reader.
 func (file *File) readFrame(index int) ([]byte, error) {
 	const readAheadFrames = 8
-	cache, name := file.archive.frames, ObjectName(file.objectName)
+	cache, name := file.archive.sealedFrames, ObjectName(file.objectName)
 	if content, found := cache.get(frameKey{name, index}); found {
 		return content, nil
 	}

@@ -158,6 +158,12 @@ func (archive *Archive) GetCachedFrame(name ObjectName, frame int) (content []by
 	return archive.frames.get(frameKey{name, frame})
 }
 
+// ForgetFrame removes a frame from the cache.
+func (archive *Archive) ForgetFrame(name ObjectName, frame int) {
+	archive.frames.remove(frameKey{name, frame})
+	archive.indexes.remove(frameKey{name, 0})
+}
+
 // ReadFrame returns the verified content of a frame, which is immutable. It caches the frame, and concurrent callers share
 // one request. It can wait for the network, so the caller must hold no lock that others need.
 func (archive *Archive) ReadFrame(object *Object, frame int) ([]byte, error) {

@@ -28,7 +28,7 @@ func (archive *Archive) Seal(ctx context.Context, path string, content []byte) e
 		return err
 	}
 	var object []byte
-	var pacer pacing.Pacer
+	pacer := pacing.Pacer{GetUrgency: archive.GetUrgency}
 	stub := canon.AppendCount(nil, len(content))
 	for frame := range slices.Chunk(content, frameBytes) {
 		if err := ctx.Err(); err != nil {

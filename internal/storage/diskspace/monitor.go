@@ -3,6 +3,7 @@
 package diskspace
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +35,10 @@ const (
 )
 
 const (
+	lowDivisor     = 10
 	maxMarginBytes = 1 << 30
+	// minLimitWithReserve keeps the reserve file a small part of a limit.
+	minLimitWithReserve = 32 * maxReserveBytes
 	// The monitor polls as often as a writer of maxBytesPerSecond requires, within these bounds.
 	maxBytesPerSecond                = 500 << 20
 	minPollInterval, maxPollInterval = 50 * time.Millisecond, 2 * time.Second
@@ -49,17 +53,27 @@ type Monitor struct {
 	directory string
 	logger    *slog.Logger
 	reserve   reserveFile
+	// maxBytes is the limit of the directory, or 0. The two levels belong to the goroutine that measures.
+	maxBytes              uint64
+	diskLevel, limitLevel Level
 
 	level   atomic.Int32
 	usage   atomic.Pointer[vfs.DiskUsage]
 	changed notify.Signal
+	// admittedBytes counts the arguments of WaitForSpace since measured was last signaled.
+	admittedBytes atomic.Uint64
+	measured      notify.Signal
+	// isLimitFull says that the limit causes the level Full.
+	isLimitFull atomic.Bool
+	usedBytes   atomic.Uint64
 }
 
 // Open measures the disk of directory. If that is full, it releases the reserve file, so that the node can start and prune.
-func Open(fs vfs.FS, directory string, logger *slog.Logger) *Monitor {
-	monitor := &Monitor{fs: fs, directory: directory, logger: logger, reserve: newReserveFile(fs, directory, logger)}
+// Unless maxBytes is 0, the levels also apply to the size of directory, as if it had a disk of about that size.
+func Open(fs vfs.FS, directory string, maxBytes uint64, logger *slog.Logger) *Monitor {
+	monitor := &Monitor{fs: fs, maxBytes: maxBytes, directory: directory, logger: logger, reserve: newReserveFile(fs, directory, logger)}
 	monitor.usage.Store(new(vfs.DiskUsage))
-	if monitor.measureUsage(); monitor.GetLevel() >= Full {
+	if monitor.measureUsage(); monitor.diskLevel >= Full {
 		monitor.reserve.release()
 		monitor.measureUsage()
 	}
@@ -68,26 +82,37 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger) *Monitor {
 
 // Run keeps the level current until ctx ends.
 func (monitor *Monitor) Run(ctx context.Context) {
-	for notify.Sleep(ctx, choosePollInterval(*monitor.usage.Load())) == nil {
-		monitor.measureUsage()
-		monitor.reserve.createIfDue(*monitor.usage.Load())
+	for pause := minPollInterval; notify.Sleep(ctx, pause) == nil; {
+		pause = monitor.measureUsage()
+		if monitor.maxBytes == 0 || monitor.maxBytes >= minLimitWithReserve {
+			monitor.reserve.createIfDue(*monitor.usage.Load())
+		}
 	}
 }
 
-func (monitor *Monitor) measureUsage() {
-	usage, err := monitor.fs.GetDiskUsage(monitor.directory)
-	if err != nil {
-		return // The last measurement stays in force.
+// measureUsage returns the time until the next measurement.
+func (monitor *Monitor) measureUsage() time.Duration {
+	if usage, err := monitor.fs.GetDiskUsage(monitor.directory); err == nil { // Otherwise the last measurement stays in force.
+		monitor.usage.Store(&usage)
+		monitor.diskLevel = computeLevel(usage, monitor.diskLevel)
 	}
-	monitor.usage.Store(&usage)
-	previous := monitor.GetLevel()
-	if level := computeLevel(usage, previous); level != previous {
+	pause := choosePollInterval(*monitor.usage.Load())
+	if monitor.maxBytes > 0 {
+		usage, limitPause := monitor.measureLimit()
+		monitor.limitLevel = computeLevel(usage, monitor.limitLevel)
+		monitor.isLimitFull.Store(monitor.limitLevel >= Full)
+		pause = min(pause, limitPause)
+	}
+	if previous, level := monitor.GetLevel(), max(monitor.diskLevel, monitor.limitLevel); level != previous {
 		monitor.level.Store(int32(level))
 		monitor.changed.Broadcast()
 		if (level >= Full) != (previous >= Full) {
-			monitor.logger.Warn("disk space changed", "is_full", level >= Full, "available_bytes", usage.AvailBytes)
+			monitor.logger.Warn("disk space changed", "is_full", level >= Full, "available_bytes", monitor.usage.Load().AvailBytes, "error", monitor.Check())
 		}
 	}
+	monitor.admittedBytes.Store(0)
+	monitor.measured.Broadcast()
+	return pause
 }
 
 func computeMargin(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/16, maxMarginBytes) }
@@ -95,7 +120,7 @@ func computeMargin(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/16,
 // computeLevel leaves a level only an eighth of the margin above its threshold, so that it does not alternate.
 func computeLevel(usage vfs.DiskUsage, previous Level) Level {
 	margin := computeMargin(usage)
-	thresholds := [...]uint64{Low: usage.TotalBytes / 10, Critical: margin * 3 / 2, Full: margin, FetchingStopped: margin * 3 / 4, ReplayStopped: margin / 2}
+	thresholds := [...]uint64{Low: usage.TotalBytes / lowDivisor, Critical: margin * 3 / 2, Full: margin, FetchingStopped: margin * 3 / 4, ReplayStopped: margin / 2}
 	for level := ReplayStopped; level > Normal; level-- {
 		if usage.AvailBytes < thresholds[level] || level <= previous && usage.AvailBytes < thresholds[level]+margin/8 {
 			return level
@@ -118,8 +143,10 @@ func (monitor *Monitor) GetLevel() Level { return Level(monitor.level.Load()) }
 // Changed returns a channel that is closed when the level changes.
 func (monitor *Monitor) Changed() <-chan struct{} { return monitor.changed.Changed() }
 
-// GetTotalBytes returns the size of the disk, or 0 if that is unknown.
-func (monitor *Monitor) GetTotalBytes() uint64 { return monitor.usage.Load().TotalBytes }
+// GetTotalBytes returns the limit or else the size of the disk, or 0 if that is unknown.
+func (monitor *Monitor) GetTotalBytes() uint64 {
+	return cmp.Or(monitor.maxBytes, monitor.usage.Load().TotalBytes)
+}
 
 // GetFreeRatio returns the available share of the disk, or NaN if that is unknown.
 func (monitor *Monitor) GetFreeRatio() float64 {
@@ -132,12 +159,18 @@ func (monitor *Monitor) Check() error {
 	if monitor.GetLevel() < Full {
 		return nil
 	}
+	if monitor.isLimitFull.Load() {
+		return monitor.newLimitError()
+	}
 	usage := monitor.usage.Load()
 	return fmt.Errorf("%w: %d bytes are available in data_dir, and writes resume at %d", ErrFull, usage.AvailBytes, computeMargin(*usage)*9/8)
 }
 
-// WaitForSpace returns nil once the node may store more batches.
-func (monitor *Monitor) WaitForSpace(ctx context.Context) error {
+// WaitForSpace returns nil once the node may store byteCount more bytes of batches.
+func (monitor *Monitor) WaitForSpace(ctx context.Context, byteCount int) error {
+	if err := monitor.admitBytes(ctx, uint64(byteCount)); err != nil {
+		return err
+	}
 	return monitor.WaitUntilBelow(ctx, FetchingStopped)
 }
 

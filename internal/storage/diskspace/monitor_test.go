@@ -39,7 +39,7 @@ func (disk *smallDisk) setAvailableBytes(expected uint64) {
 }
 
 func startMonitor(t *testing.T, disk vfs.FS) *Monitor {
-	monitor := Open(disk, "", slog.New(slog.DiscardHandler))
+	monitor := Open(disk, "", 0, slog.New(slog.DiscardHandler))
 	go monitor.Run(t.Context())
 	return monitor
 }
@@ -67,7 +67,7 @@ func TestWaitForSpaceEndsWhenSpaceReturns(t *testing.T) {
 		disk, result := &smallDisk{FS: vfs.NewMem()}, make(chan error, 1)
 		monitor := startMonitor(t, disk)
 		disk.setAvailableBytes(0)
-		go func() { result <- monitor.WaitForSpace(t.Context()) }()
+		go func() { result <- monitor.WaitForSpace(t.Context(), 0) }()
 		disk.setAvailableBytes(700)
 		require.Empty(t, result)
 		disk.setAvailableBytes(1000)
@@ -100,5 +100,5 @@ func TestReserveIsReleasedOnlyByAStartOnAFullDisk(t *testing.T) {
 }
 
 func TestUnknownUsageIsNormal(t *testing.T) {
-	require.Equal(t, Normal, Open(vfs.NewMem(), "", slog.New(slog.DiscardHandler)).GetLevel())
+	require.Equal(t, Normal, Open(vfs.NewMem(), "", 0, slog.New(slog.DiscardHandler)).GetLevel())
 }

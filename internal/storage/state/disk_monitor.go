@@ -16,6 +16,7 @@ const (
 	averagedReadCount = 32
 	// maxAveragedReadTime keeps one read that waited for a core from making the disk slow.
 	maxAveragedReadTime = 8 * minSlowReadTime
+	remotePeriod        = 10 * time.Second
 )
 
 // diskMonitor is a file system that notices slow reads.
@@ -24,6 +25,8 @@ type diskMonitor struct {
 	slowReadCount atomic.Uint64
 	// averageReadTime may lose concurrent updates.
 	averageReadTime atomic.Int64
+	// isRemote is set for remotePeriod after a read from the archive, which fast local reads must not average out.
+	isRemote atomic.Bool
 }
 
 type monitoredFile struct {
@@ -56,7 +59,15 @@ func (file monitoredFile) ReadAt(destination []byte, offset int64) (int, error) 
 func (store *Store) IsDiskSlow() bool { return store.disk.isSlow() }
 
 func (monitor *diskMonitor) isSlow() bool {
-	return time.Duration(monitor.averageReadTime.Load()) >= minSlowReadTime/2
+	return time.Duration(monitor.averageReadTime.Load()) >= minSlowReadTime/2 || monitor.isRemote.Load()
+}
+
+// recordRemoteRead follows a read that has waited for the archive.
+func (monitor *diskMonitor) recordRemoteRead() {
+	monitor.slowReadCount.Add(1)
+	if monitor.isRemote.CompareAndSwap(false, true) {
+		time.AfterFunc(remotePeriod, func() { monitor.isRemote.Store(false) })
+	}
 }
 
 // StallTimer tells whether an operation has waited for the disk.

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
@@ -65,3 +67,6 @@ func (store *Store) HasTree(id table.ID, index table.IndexID) bool {
 
 // HoldsWriteMutex reports whether the writer has waited for the previous batch.
 func (writer *Writer) HoldsWriteMutex() bool { return writer.holdsWriteMutex }
+
+// GetFS returns the file system of the store.
+func (store *Store) GetFS() vfs.FS { return store.disk.FS }

@@ -96,6 +96,54 @@ type Change struct {
 type changeSource struct {
 	reader versionReader
 	end    uint64
+	// preloadedEnd follows the versions whose predecessors are preloaded.
+	preloadedEnd uint64
+}
+
+// readChange adds the old row to the version that the reader has just read.
+func (source *changeSource) readChange() (Change, error) {
+	const preloadCount = 256
+	target := source.reader.table
+	change := Change{Table: target.id, Version: source.reader.version}
+	if !change.HasPrevious {
+		return change, nil
+	}
+	if uint64(change.Index) >= source.preloadedEnd {
+		source.preloadedEnd = min(uint64(change.Index)+preloadCount, source.end)
+		target.preloadPredecessors(uint64(change.Index), source.preloadedEnd)
+	}
+	previous := target.newVersionReader()
+	err := previous.readVersion(uint64(change.Previous))
+	change.OldRow = previous.version.Row
+	return change, err
+}
+
+// AwaitChanges yields the versions [begin, end) of a table with their old rows. It waits during an outage of the archive,
+// and stops after yielding an error.
+func (store *Store) AwaitChanges(id table.ID, begin, end proof.VersionIndex) iter.Seq2[Change, error] {
+	return func(yield func(Change, error) bool) {
+		if begin >= end {
+			return
+		}
+		counts, err := store.findTableWithVersion(id, end-1)
+		if err != nil {
+			yield(Change{}, err)
+			return
+		}
+		source := changeSource{reader: counts.table.newVersionReader(), end: uint64(end)}
+		for index := uint64(begin); index < source.end; {
+			var change Change
+			if err = source.reader.readVersion(index); err == nil {
+				change, err = source.readChange()
+			}
+			if store.WaitForArchive(err) {
+				continue
+			}
+			if index++; !yield(change, err) || err != nil {
+				return
+			}
+		}
+	}
 }
 
 func compareChangeSources(left, right *changeSource) int {
@@ -112,13 +160,9 @@ func (store *Store) ReadChanges(ids []table.ID, firstHeight, lastHeight proof.He
 		sources, err := store.openChangeSources(ids, max(firstHeight, 1), lastHeight)
 		for err == nil && len(sources) > 0 {
 			source := slices.MinFunc(sources, compareChangeSources)
-			change := Change{Table: source.reader.table.id, Version: source.reader.version}
-			if change.HasPrevious {
-				previous := source.reader.table.newVersionReader()
-				if err = previous.readVersion(uint64(change.Previous)); err != nil {
-					break
-				}
-				change.OldRow = previous.version.Row
+			var change Change
+			if change, err = source.readChange(); err != nil {
+				break
 			}
 			if !yield(change, nil) {
 				return
@@ -149,7 +193,7 @@ func (store *Store) openChangeSources(ids []table.ID, firstHeight, lastHeight pr
 	}
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
 		if counts, begin := after.getCounts(id), before.VersionCount(id); begin < counts.versionCount {
-			source := &changeSource{counts.table.newVersionReader(), counts.versionCount}
+			source := &changeSource{counts.table.newVersionReader(), counts.versionCount, 0}
 			if err := source.reader.readVersion(begin); err != nil {
 				return nil, err
 			}

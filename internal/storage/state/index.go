@@ -42,6 +42,8 @@ const (
 	// spaceJoinedSharing maps a table ID to the first index of the versions that came with a join plan, if any of them
 	// shares a value.
 	spaceJoinedSharing
+	// spaceColdObject maps the first index of each of a table's archive objects to its coldlog.Description.
+	spaceColdObject
 )
 
 func getIndexID(space lsm.Space) table.IndexID {

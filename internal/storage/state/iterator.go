@@ -39,7 +39,9 @@ type Iterator struct {
 	height             proof.Height
 	versionCount       uint64
 	includesTombstones bool
-	scratch, keyBuffer []byte
+	// waitsForArchive is as in slotLoader. skipsColdRows lets the scrub count the entries of evicted versions without their rows.
+	waitsForArchive, skipsColdRows bool
+	scratch, keyBuffer             []byte
 	// rewindCount counts the entries with a later version until pastKeys is set.
 	rewindCount uint64
 	pastKeys    *pastKeyFilter
@@ -106,10 +108,13 @@ func (iterator *Iterator) advance(needsRow bool) (found bool) {
 		iterator.entry = iterator.lookahead.readEntry(iterator, needsRow)
 		if iterator.entry == nil {
 			break
-		} else if !needsRow && !iterator.entry.IsDead && iterator.entry.Version < iterator.versionCount {
+		} else if (!needsRow || iterator.isColdRowSkipped()) && !iterator.entry.IsDead && iterator.entry.Version < iterator.versionCount {
 			return true
 		}
 		found, iterator.entries.err = iterator.resolveEntry()
+		for iterator.entries.err != nil && iterator.waitsForArchive && iterator.reader.table.store.WaitForArchive(iterator.entries.err) {
+			found, iterator.entries.err = iterator.resolveEntry()
+		}
 	}
 	return found
 }

@@ -169,11 +169,11 @@ func (joiner *joiner) fetchPlan() (encoded []byte, _ error) {
 func (joined *joinedTable) getPruning() tablePruning {
 	switch versionCount := joined.extent.RecordCount(); {
 	case joined.isDropped:
-		return tablePruning{joined.prefix, discardedTable, discardedTable}
+		return tablePruning{joined.prefix, discardedTable, discardedTable, false}
 	case keepsAllVersions(joined.id): // It has no secondary index, and anchors only save time.
 		return tablePruning{}
 	default:
-		return tablePruning{joined.prefix, versionCount, versionCount}
+		return tablePruning{joined.prefix, versionCount, versionCount, len(joined.objects) > 0}
 	}
 }
 
@@ -207,6 +207,9 @@ func (joiner *joiner) commitPlan(plan *joinPlan) error {
 		writer.Set(newSpace(spacePruning, 0, 0), nil, encodeBase(plan.leaf.Height, &plan.resultPrefix))
 		for _, joined := range plan.tables {
 			writer.Set(newSpace(spacePruning, 0, 0), canon.AppendUint64(nil, joined.id), new(joined.getPruning()).encode())
+		}
+		for _, joined := range plan.tables {
+			writeObjects(writer, joined.id, joined.objects)
 		}
 	})
 }

@@ -128,7 +128,7 @@ func (exporter planExporter) writeTable(summary *proof.TableSummary) error {
 		defer opened.Close()
 		liveBits = opened.tree
 	}
-	if err := exporter.writeSubtrees(target.log, prefixEnd, liveBits); err != nil {
+	if err := exporter.writeSubtrees(target, prefixEnd, liveBits); err != nil {
 		return err
 	}
 	reader := target.newVersionReader()
@@ -144,15 +144,20 @@ func (exporter planExporter) writeTable(summary *proof.TableSummary) error {
 	return err
 }
 
-func (exporter planExporter) writeSubtrees(log *recordlog.Log, end uint64, liveBits *bitmap.Tree) error {
+func (exporter planExporter) writeSubtrees(target *tableStore, end uint64, liveBits *bitmap.Tree) error {
 	var err error
+	log := target.log
 	prefix := *log.GetPrefix()
-	if liveBits == nil {
-		if prefix, err = buildEmptyPrefix(log, end); err != nil {
-			return err
-		}
-	} else if prefix.IsSealed && (prefix.End() > end || !prefix.HasRecords()) {
+	switch {
+	case liveBits == nil:
+		prefix, err = buildEmptyPrefix(log, end)
+	case target.cold.End() >= prefix.End() && target.cold.End() > 0 || target.isEvicted.Load():
+		prefix, err = target.listObjectSubtrees(end)
+	case prefix.IsSealed && (prefix.End() > end || !prefix.HasRecords()):
 		prefix = recordlog.Prefix{} // The segments are those of a later height, and the archive has every version.
+	}
+	if err != nil {
+		return err
 	}
 	if prefix.End() > end {
 		return fmt.Errorf("version count=%d: %w", end, recordlog.ErrPruned)

@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/bitmap"
+	"github.com/vinterhall/vinterdb/internal/storage/state/coldlog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
@@ -40,6 +41,8 @@ type joinedTable struct {
 	tableManifest
 	prefix    recordlog.Prefix
 	isDropped bool
+	// objects take the place of the first segments.
+	objects []coldlog.Description
 }
 
 func (plan *joinPlan) encode() []byte {
@@ -56,7 +59,7 @@ func decodeJoinPlan(encoded []byte) (*joinPlan, error) {
 	plan := &joinPlan{leaf: proof.ReadResultLeaf(&reader), resultPrefix: recordlog.ReadPrefix(&reader), resultExtent: recordlog.ReadExtent(&reader)}
 	for reader.Remaining() > 0 {
 		manifest := readTableManifest(&reader, table.ID(reader.ReadUvarint()))
-		plan.tables = append(plan.tables, &joinedTable{manifest, recordlog.ReadPrefix(&reader), reader.ReadBool()})
+		plan.tables = append(plan.tables, &joinedTable{manifest, recordlog.ReadPrefix(&reader), reader.ReadBool(), nil})
 	}
 	return plan, reader.Finish()
 }

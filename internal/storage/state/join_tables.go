@@ -13,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/bitmap"
+	"github.com/vinterhall/vinterdb/internal/storage/state/coldlog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
@@ -56,6 +57,10 @@ func (joiner *joiner) fetchTables(tables []*joinedTable, objects *catalog.Catalo
 	for _, joined := range largestFirst {
 		var fetchedCount atomic.Int64
 		parts := joiner.listParts(joined, objects)
+		if err := joiner.findObjects(joined, parts[0].liveBits); err != nil {
+			tasks.Go(func() error { return err })
+			break
+		}
 		for ordinal := 0; ordinal < len(parts) && ctx.Err() == nil; ordinal++ {
 			fetchSlots <- struct{}{}
 			tasks.Go(func() error {
@@ -179,7 +184,11 @@ func (part *tablePart) fetchOnce() error {
 		return err
 	}
 	reader := canon.NewReader(encoded)
-	if segments := part.table.prefix.Segments; part.ordinal < len(segments) {
+	if segments := part.table.prefix.Segments; part.ordinal < len(part.table.objects) {
+		if part.table.objects[part.ordinal], err = coldlog.DecodeDescription(segments[part.ordinal].First, reader.ReadBytes()); err != nil {
+			return err
+		}
+	} else if part.ordinal < len(segments) {
 		segments[part.ordinal] = recordlog.ReadSegment(&reader, segments[part.ordinal].First)
 	}
 	part.rowCount = reader.ReadUvarint()
@@ -190,7 +199,7 @@ func (part *tablePart) fetchOnce() error {
 	return reader.Finish()
 }
 
-// fetchVersions passes the live versions to addVersion, and returns the description of their segment if they have one.
+// fetchVersions passes the live versions to addVersion, and returns the description of their segment or object if they have one.
 func (part *tablePart) fetchVersions() (description []byte, _ error) {
 	prefix := part.log.GetPrefix()
 	if part.ordinal == len(prefix.Segments) {
@@ -208,8 +217,11 @@ func (part *tablePart) fetchVersions() (description []byte, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	if part.ordinal < len(part.table.objects) {
+		return part.readObject(coldlog.Subtree(subtree), indexes)
+	}
 	err = part.joiner.tryPeers(func(peer Peer) error {
-		part.rowCount, part.runSpaces, part.buffers, part.bufferedBytes = 0, nil, nil, 0
+		part.discardEntries()
 		segment, err := part.joiner.store.fetchSegment(part.table.id, recordlog.Selection{Subtree: subtree, Indexes: indexes, OnRecord: part.addVersion}, peer)
 		description = recordlog.AppendSegment(nil, &segment)
 		if part.table.extent.RecordCount()-segment.End() > cachedVersionCount {
@@ -219,6 +231,10 @@ func (part *tablePart) fetchVersions() (description []byte, _ error) {
 		return err
 	})
 	return description, err
+}
+
+func (part *tablePart) discardEntries() {
+	part.rowCount, part.runSpaces, part.buffers, part.bufferedBytes = 0, nil, nil, 0
 }
 
 func (part *tablePart) addVersion(index uint64, payload []byte) error {

@@ -65,7 +65,7 @@ func (group *lookahead) readEntry(iterator *Iterator, needsVersions bool) *overl
 	if group.itemCount == 0 || iterator.entries.err != nil {
 		return nil
 	}
-	if isCold {
+	if isCold && !iterator.skipsColdRows {
 		iterator.preloadEntries(group.items[group.nextIndex:group.itemCount])
 	}
 	if store := iterator.reader.table.store; hasStalled || isNewGroup {

@@ -1,43 +1,32 @@
 package state
 
 import (
-	"iter"
+	"errors"
 
-	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/table"
+	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
+	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 )
 
-// MaxPreloadCount is the most versions that one call of PreloadVersions reads.
-const MaxPreloadCount = 1024
-
-// PreloadVersions reads versions and their live bits from disk into the caches, so that a later Writer does
-// not wait for them. The indexes are untrusted. Errors are left for that Writer to find.
-func (store *Store) PreloadVersions(versions iter.Seq2[table.ID, proof.VersionIndex]) {
-	// The versions that this process wrote last are almost always cached, and reading them twice would only cost CPU time.
-	const recentVersionCount = 1 << 17
-	type location struct {
-		table *tableStore
-		index uint64
+// preloadPredecessors reads the uncached versions that the versions [first, end) have replaced, in parallel. It leaves
+// errors for the next reader.
+func (target *tableStore) preloadPredecessors(first, end uint64) {
+	if !target.store.IsDiskSlow() {
+		return
 	}
-	var locations []location
-	snapshot := store.Snapshot()
-	for id, index := range versions {
-		if counts := snapshot.getCounts(id); uint64(index) < counts.versionCount &&
-			(uint64(index)+recentVersionCount < counts.versionCount || uint64(index) < counts.table.initialCount) {
-			locations = append(locations, location{counts.table, uint64(index)})
-			if len(locations) == MaxPreloadCount {
-				break
+	var uncached []uint64
+	reader, probe := target.newVersionReader(), target.log.NewCursor()
+	probe.Limits = recordlog.Limits{MaxLength: maxSpeculativeLength, IsCacheOnly: true}
+	for index := first; index < end && reader.readVersion(index) == nil; index++ {
+		if previous := uint64(reader.version.Previous); reader.version.HasPrevious && previous < first {
+			if _, err := probe.ReadRecord(previous); errors.Is(err, appendfile.ErrNotCached) {
+				uncached = append(uncached, previous)
 			}
 		}
 	}
-	_ = runTasks(len(locations), maxConcurrentReads, store.IsDiskSlow(), func(number int) error {
-		target, index := locations[number].table, locations[number].index
-		if isLive, _ := target.bitmap.IsSet(index); !isLive {
-			return nil
-		}
+	_ = runTasks(len(uncached), maxConcurrentReads, true, func(ordinal int) error {
 		cursor := target.log.NewCursor()
 		cursor.MaxLength = maxSpeculativeLength
-		_, _ = cursor.ReadRecord(index)
+		_, _ = cursor.ReadRecord(uncached[ordinal])
 		return nil
 	})
 }

@@ -28,10 +28,13 @@ type tablePruning struct {
 	minLocalCount uint64
 	// sweptCount is the version count below which the indexes have no past entries.
 	sweptCount uint64
+	// isEvicted says that the table gets no more segments, and that its base bitmap no longer advances.
+	isEvicted bool
 }
 
 func (pruning *tablePruning) encode() []byte {
-	return canon.AppendUvarint(canon.AppendUvarint(recordlog.AppendPrefix(nil, &pruning.prefix), pruning.minLocalCount), pruning.sweptCount)
+	encoded := canon.AppendUvarint(canon.AppendUvarint(recordlog.AppendPrefix(nil, &pruning.prefix), pruning.minLocalCount), pruning.sweptCount)
+	return canon.AppendBool(encoded, pruning.isEvicted)
 }
 
 func encodeBase(height proof.Height, resultPrefix *recordlog.Prefix) []byte {
@@ -52,7 +55,7 @@ func (store *Store) readPruning() (pruningSet, error) {
 		if len(key) == 0 {
 			pruning.baseHeight, pruning.resultPrefix = proof.Height(reader.ReadUvarint()), recordlog.ReadPrefix(&reader)
 		} else {
-			pruning.tables[table.ID(keyReader.ReadUint64())] = tablePruning{recordlog.ReadPrefix(&reader), reader.ReadUvarint(), reader.ReadUvarint()}
+			pruning.tables[table.ID(keyReader.ReadUint64())] = tablePruning{recordlog.ReadPrefix(&reader), reader.ReadUvarint(), reader.ReadUvarint(), reader.Remaining() > 0 && reader.ReadBool()}
 		}
 		if err := errors.Join(keyReader.Finish(), reader.Finish()); err != nil {
 			decodeErr = fmt.Errorf("%w: pruning manifest key=%x: %w", ErrCorrupt, key, err)
@@ -63,7 +66,7 @@ func (store *Store) readPruning() (pruningSet, error) {
 
 // getPruning requires Store.pruneMutex.
 func (target *tableStore) getPruning() tablePruning {
-	return tablePruning{*target.log.GetPrefix(), target.minLocalCount.Load(), target.sweptCount}
+	return tablePruning{*target.log.GetPrefix(), target.minLocalCount.Load(), target.sweptCount, target.isEvicted.Load()}
 }
 
 func (target *tableStore) isDiscarded() bool { return target.minLocalCount.Load() == discardedTable }
@@ -84,6 +87,7 @@ func (target *tableStore) commitPruning(pruning tablePruning, bitmapChanges []bi
 	}
 	target.minLocalCount.Store(pruning.minLocalCount)
 	target.sweptCount = pruning.sweptCount
+	target.isEvicted.Store(pruning.isEvicted)
 	target.log.SetPrefix(pruning.prefix)
 	return nil
 }

@@ -42,8 +42,15 @@ func (target *tableStore) pruneVersions(ctx context.Context, base *Snapshot, isS
 	if err != nil {
 		return false, err
 	}
-	if isDropped {
+	switch usesObjects := target.store.UsesObjects(); {
+	case isDropped && isSealed && usesObjects:
+		return true, target.evictVersions(end)
+	case isDropped:
 		return true, target.pruneDroppedTable(end, isSealed)
+	case target.isEvicted.Load():
+		return true, target.raiseMinLocalCount(end, isSealed)
+	case usesObjects: // The objects take the place of sealed chunks, and a later eviction needs them.
+		end = min(end, target.cold.End())
 	}
 	pruner := &versionPruner{ctx: ctx, target: target}
 	pruner.pacer.CanPause = func() bool { return !pruner.hasMoreWork && target.store.syncWaiterCount.Load() == 0 }
@@ -117,7 +124,7 @@ func (pruner *versionPruner) extendPrefix(maxEnd uint64, isSealed bool) error {
 	if err != nil {
 		return err
 	}
-	prefix.IsSealed = isSealed
+	prefix.IsSealed = isSealed && end > target.cold.End()
 	if !isSealed {
 		pruning.minLocalCount = max(pruning.minLocalCount, end)
 	}

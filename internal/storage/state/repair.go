@@ -19,7 +19,7 @@ type DamageError struct {
 	Index proof.VersionIndex
 	Cause error
 
-	isInSegment bool
+	source recordlog.Source
 }
 
 func (damage *DamageError) Error() string {
@@ -34,7 +34,7 @@ func (damage *DamageError) Unwrap() error { return damage.Cause }
 // convertDamage returns nil unless err reports a damaged record.
 func (target *tableStore) convertDamage(err error) *DamageError {
 	if corruption, isCorruption := errors.AsType[*recordlog.CorruptionError](err); isCorruption {
-		return &DamageError{Table: target.id, Index: proof.VersionIndex(corruption.Index), Cause: corruption.Cause, isInSegment: corruption.IsInSegment}
+		return &DamageError{Table: target.id, Index: proof.VersionIndex(corruption.Index), Cause: corruption.Cause, source: corruption.Source}
 	}
 	return nil
 }
@@ -51,6 +51,9 @@ func (store *Store) IsRepaired(damage *DamageError) bool {
 	if damage.Table == ResultLog {
 		_, err := store.ReadResultLeaf(proof.Height(damage.Index + 1))
 		return err == nil
+	}
+	if damage.source == recordlog.SourceCold { // A read could use a substitute.
+		return store.Snapshot().getCounts(damage.Table).table.checkObject(uint64(damage.Index), nil) == nil
 	}
 	_, err := store.ReadVersion(damage.Table, damage.Index)
 	return err == nil
@@ -186,7 +189,10 @@ func (store *Store) Repair(damage *DamageError, peer Peer) error {
 
 // repairVersions returns a *DamageError if an earlier version must be repaired first.
 func (target *tableStore) repairVersions(damage *DamageError, peer Peer) error {
-	if prefix := target.log.GetPrefix(); uint64(damage.Index) < prefix.End() && (damage.isInSegment || !prefix.IsSealed) {
+	if damage.source == recordlog.SourceCold {
+		return target.repairObject(uint64(damage.Index), peer)
+	}
+	if prefix := target.log.GetPrefix(); uint64(damage.Index) < prefix.End() && (damage.source == recordlog.SourceSegment || !prefix.IsSealed) {
 		return target.repairSegment(uint64(damage.Index), peer)
 	}
 	return target.store.repairGroups(target.log, damage, peer, target.fetchGroup)
@@ -290,7 +296,7 @@ func (target *tableStore) buildGroupRecords(firstIndex uint64, payloads [][]byte
 		record, isConsistent := shareValues(payload, &version, values, previousRow)
 		if !isConsistent && uint64(version.Previous) < firstIndex {
 			cause := fmt.Errorf("%w: the row lacks a value that version=%d shares", ErrCorrupt, firstIndex+uint64(ordinal))
-			return nil, &DamageError{Table: target.id, Index: version.Previous, Cause: cause, isInSegment: reader.cursor.IsInSegment()}
+			return nil, &DamageError{Table: target.id, Index: version.Previous, Cause: cause, source: reader.cursor.GetSource()}
 		}
 		records, rows[ordinal] = append(records, record), version.Row
 	}

@@ -35,7 +35,7 @@ type scrubPass struct {
 // of a group reads ahead, so it fails also after the repair of that group.
 func (pass *scrubPass) repairDamage(damage *DamageError) error {
 	const maxRepairCount = 3
-	if location := (DamageError{Table: damage.Table, Index: damage.Index, isInSegment: damage.isInSegment}); location != pass.lastDamage {
+	if location := (DamageError{Table: damage.Table, Index: damage.Index, source: damage.source}); location != pass.lastDamage {
 		pass.lastDamage, pass.repairCount = location, 0
 	}
 	if pass.repairCount == maxRepairCount {
@@ -111,6 +111,9 @@ func (pass *scrubPass) throttleLog(scrubber *recordlog.Scrubber) error {
 func (pass *scrubPass) scrubVersions(extent recordlog.Extent) error {
 	target := pass.store.Snapshot().getCounts(pass.cursor.table).table
 	if err := pass.scrubSegments(target); err != nil {
+		return err
+	}
+	if err := pass.scrubObjects(target); err != nil {
 		return err
 	}
 	for scrubber := target.log.NewScrubber(pass.cursor.checked, extent); ; {

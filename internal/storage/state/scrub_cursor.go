@@ -35,23 +35,27 @@ type scrubCursor struct {
 	entryCount uint64
 	nextKey    []byte
 	runFiles   lsm.VerifyProgress
+	// objectIndex is the first version whose archive object is unchecked.
+	objectIndex uint64
 }
 
 func (cursor *scrubCursor) encode() []byte {
 	buffer := canon.AppendUvarint(canon.AppendUvarint(nil, cursor.phase), cursor.table)
 	buffer = canon.AppendUvarint(recordlog.AppendExtent(buffer, &cursor.checked), cursor.height)
 	buffer = canon.AppendBytes(canon.AppendUvarint(canon.AppendUvarint(buffer, cursor.index), cursor.entryCount), cursor.nextKey)
-	return canon.AppendUint32(canon.AppendUvarint(canon.AppendUvarint(buffer, cursor.runFiles.FileNumber), cursor.runFiles.Offset), cursor.runFiles.Checksum)
+	buffer = canon.AppendUint32(canon.AppendUvarint(canon.AppendUvarint(buffer, cursor.runFiles.FileNumber), cursor.runFiles.Offset), cursor.runFiles.Checksum)
+	return canon.AppendUvarint(buffer, cursor.objectIndex)
 }
 
 func decodeScrubCursor(encoded []byte) (scrubCursor, error) {
 	reader := canon.NewReader(encoded)
 	cursor := scrubCursor{
 		scrubPhase(reader.ReadUvarint()), table.ID(reader.ReadUvarint()), recordlog.ReadExtent(&reader),
-		proof.Height(reader.ReadUvarint()), table.IndexID(reader.ReadUvarint32()), reader.ReadUvarint(), reader.ReadBytes(), lsm.VerifyProgress{},
+		proof.Height(reader.ReadUvarint()), table.IndexID(reader.ReadUvarint32()), reader.ReadUvarint(), reader.ReadBytes(), lsm.VerifyProgress{}, 0,
 	}
 	if reader.Remaining() > 0 { // Releases up to 2eb96b3 end here.
 		cursor.runFiles = lsm.VerifyProgress{FileNumber: reader.ReadUvarint(), Offset: reader.ReadUvarint(), Checksum: reader.ReadUint32()}
+		cursor.objectIndex = reader.ReadUvarint()
 	}
 	return cursor, reader.Finish()
 }

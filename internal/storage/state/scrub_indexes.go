@@ -90,9 +90,12 @@ func (pass *scrubPass) scrubIndexesAt(snapshot *Snapshot) error {
 func (iterator *Iterator) scrubEntries(snapshot *Snapshot) (checkedCount uint64, nextKey []byte, err error) {
 	const entriesPerStep = 256
 	defer iterator.Close()
-	for ; iterator.Next(); checkedCount++ {
+	for iterator.skipsColdRows = true; iterator.Next(); checkedCount++ {
 		if checkedCount == entriesPerStep {
-			return checkedCount, iterator.Key(), nil
+			return checkedCount, slices.Clone(iterator.entry.Key), nil
+		}
+		if iterator.isColdRowSkipped() {
+			continue
 		}
 		checkEntry := iterator.matchesSecondaryEntry
 		if iterator.index == nil {
@@ -105,6 +108,12 @@ func (iterator *Iterator) scrubEntries(snapshot *Snapshot) (checkedCount uint64,
 		}
 	}
 	return checkedCount, nil, iterator.Err()
+}
+
+// isColdRowSkipped spares the scrub a request per index entry. Eviction is final, so a true result stays true.
+func (iterator *Iterator) isColdRowSkipped() bool {
+	target := iterator.reader.table
+	return iterator.skipsColdRows && target.isEvicted.Load() && target.log.IsOnlyCold(iterator.entry.Version)
 }
 
 // isUniqueKeyHidden reports whether an edited key filter would let a second row take the current entry's unique key.

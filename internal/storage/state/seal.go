@@ -27,7 +27,7 @@ func (store *Store) Seal(ctx context.Context, maxHeight proof.Height) (isDone bo
 	isDone = true
 	for _, counts := range base.tables {
 		isCopied, copyErr := counts.table.pruneVersions(ctx, base, true)
-		isSealed, sealErr := counts.table.log.SealPrefix(ctx)
+		isSealed, sealErr := counts.table.sealPrefix(ctx)
 		if ctx.Err() != nil {
 			return false, ctx.Err()
 		}
@@ -40,13 +40,20 @@ func (store *Store) Seal(ctx context.Context, maxHeight proof.Height) (isDone bo
 	return isDone && areResultsSealed, errors.Join(err, resultErr, store.removeReplacedSegments())
 }
 
+func (target *tableStore) sealPrefix(ctx context.Context) (isDone bool, _ error) {
+	if !target.log.GetPrefix().IsSealed {
+		return true, target.log.DiscardPrefix()
+	}
+	return target.log.SealPrefix(ctx)
+}
+
 // needsSealedRecords reports whether any of indexes, which are ascending, is only in the archive.
 func (target *tableStore) needsSealedRecords(indexes []uint64) (bool, error) {
 	prefix := target.log.GetPrefix()
-	if !prefix.IsSealed {
+	if !prefix.IsSealed && target.cold.End() == 0 {
 		return false, nil
 	}
-	if !prefix.HasRecords() { // The base bitmap of a dropped table is outdated.
+	if !prefix.HasRecords() || target.isEvicted.Load() { // The base bitmap is outdated.
 		return len(indexes) > 0 && indexes[0] < prefix.End(), nil
 	}
 	baseBitmap, err := target.loadBaseBitmap()

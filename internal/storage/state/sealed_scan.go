@@ -19,7 +19,7 @@ const versionsPerRewind = 64
 
 func (target *tableStore) isSealedVersion(index uint64) bool {
 	prefix := target.log.GetPrefix()
-	return prefix.IsSealed && index < prefix.End()
+	return index < prefix.End() && (prefix.IsSealed || index < target.cold.End())
 }
 
 // pastKeyFilter is a Bloom filter of the keys of a table's first versionCount versions. It is immutable once built.

@@ -71,15 +71,20 @@ func (store *Store) fetchSegment(id table.ID, selection recordlog.Selection, pee
 	if len(selection.Indexes) == 0 {
 		return recordlog.Segment{Subtree: selection.Subtree}, nil
 	}
-	request := append(canon.AppendUvarint(canon.AppendUvarint(nil, id), selection.First), selection.Level)
-	err = peer.FetchSegment(appendIndexes(request, selection.Indexes, selection.First), func(entries io.Reader) (err error) {
+	err = requestSegment(id, selection, peer, func(entries io.Reader) (err error) {
 		segment, err = recordlog.ImportSegment(store.getVersionLogOptions(id), selection, entries)
 		return err
 	})
-	if errors.Is(err, ErrCorrupt) {
-		err = fmt.Errorf("%w: %s", ErrUnauthentic, err.Error())
-	}
 	return segment, err
+}
+
+func requestSegment(id table.ID, selection recordlog.Selection, peer Peer, readEntries func(io.Reader) error) error {
+	request := append(canon.AppendUvarint(canon.AppendUvarint(nil, id), selection.First), selection.Level)
+	err := peer.FetchSegment(appendIndexes(request, selection.Indexes, selection.First), readEntries)
+	if errors.Is(err, ErrCorrupt) {
+		return fmt.Errorf("%w: %s", ErrUnauthentic, err.Error())
+	}
+	return err
 }
 
 // repairSegment replaces the segment that covers index. It requires Store.pruneMutex.

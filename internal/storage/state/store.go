@@ -48,7 +48,8 @@ const (
 	minDefaultSyncBytes = 8 << 20
 	maxDefaultSyncBytes = 192 << 20
 	// maxSyncBytes keeps an index buffer below the 2^32 versions that an overlay.HintTable can hold.
-	maxSyncBytes = 4 << 30
+	maxSyncBytes          = 4 << 30
+	minSyncPointsPerLimit = 16
 )
 
 // Options configures a Store. Only Directory is required. No option affects a result or a digest.
@@ -71,6 +72,8 @@ type Options struct {
 	ChunkBytes uint64
 	// Archive holds the versions that Seal has moved.
 	Archive *archive.Archive
+	// MaxLocalBytes, unless 0, lets Offload and Evict move live versions to Archive too. It sets the size of its objects.
+	MaxLocalBytes uint64
 	// History reaches Store.ServeHistory of a store that is not pruned.
 	History readthrough.Source
 }
@@ -80,7 +83,7 @@ func (options *Options) applyDefaults() {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
 	options.SyncBytes = cmp.Or(options.SyncBytes, min(max(options.CacheBytes/2, minDefaultSyncBytes), maxDefaultSyncBytes))
-	options.SyncBytes = min(options.SyncBytes, maxSyncBytes)
+	options.SyncBytes = min(options.SyncBytes, maxSyncBytes, int64(cmp.Or(options.MaxLocalBytes/minSyncPointsPerLimit, maxSyncBytes)))
 	options.SyncInterval = cmp.Or(options.SyncInterval, defaultSyncInterval)
 }
 
@@ -109,9 +112,11 @@ type Store struct {
 	// format is constant once the store is open.
 	format storeFormat
 
-	pruneMutex    notify.Mutex // Serializes pruning and repairs, which wait for peers. It is taken before syncMutex.
-	remoteRecords readthrough.RecordCache
-	substitutes   recent.Cache[SealedRecord]
+	pruneMutex       notify.Mutex // Serializes pruning and repairs, which wait for peers. It is taken before syncMutex.
+	offloader        offloader
+	remoteRecords    readthrough.RecordCache
+	substitutes      recent.Cache[SealedRecord]
+	substituteSource atomic.Pointer[func(SealedRecord) bool]
 
 	// batchMutex is held from Begin to Seal, Commit or Abort. It guards the next three fields.
 	batchMutex                 sync.Mutex

@@ -40,17 +40,20 @@ func isArchiveOutage(err error) bool { return errors.Is(err, archive.ErrUnavaila
 
 // FindSealedGroup returns the request for the group of the record at index, if that group can be in the archive.
 func (store *Store) FindSealedGroup(id table.ID, index proof.VersionIndex) (request PatchRequest, found bool) {
-	log := store.results
+	log, coldEnd := store.results, uint64(0)
 	if id != ResultLog {
 		counts, err := store.findTableWithVersion(id, index)
 		if err != nil {
 			return PatchRequest{}, false
 		}
-		log = counts.table.log
+		log, coldEnd = counts.table.log, counts.table.cold.End()
 	}
 	prefix := log.GetPrefix()
 	request = PatchRequest{Table: id, FirstIndex: uint64(index) / recordlog.GroupLength * recordlog.GroupLength, VersionCount: prefix.End()}
-	return request, prefix.IsSealed && uint64(index) < prefix.End()
+	if !prefix.IsSealed {
+		request.VersionCount = min(request.VersionCount, coldEnd)
+	}
+	return request, uint64(index) < request.VersionCount
 }
 
 // decodeSealedPatch authenticates another store's ExportPatch for a result of FindSealedGroup, without reading the archive.

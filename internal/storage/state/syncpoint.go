@@ -107,6 +107,9 @@ func (store *Store) loadSyncPoint() error {
 	}
 	for _, manifest := range manifests.tables {
 		target := store.addTable(manifest, pruning.tables[manifest.id])
+		if err := target.loadObjects(); err != nil {
+			return err
+		}
 		store.digestTree.setTable(&target.summary)
 		snapshot.tables = append(snapshot.tables, target.getCounts())
 	}

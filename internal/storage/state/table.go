@@ -10,6 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
 	"github.com/vinterhall/vinterdb/internal/storage/state/bitmap"
+	"github.com/vinterhall/vinterdb/internal/storage/state/coldlog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -55,18 +56,21 @@ func hashVersionPayload(payload []byte) proof.Hash {
 
 // tableStore holds the version log and live bitmap of one table.
 type tableStore struct {
-	store  *Store
-	id     table.ID
-	log    *recordlog.Log
+	store *Store
+	id    table.ID
+	log   *recordlog.Log
+	// cold is nil without Options.Archive.
+	cold   *coldlog.Log
 	bitmap *bitmap.Tree
 	seed   maphash.Seed
-	// initialCount is the number of versions when the store was opened.
-	initialCount uint64
 
 	// These are as in tablePruning. Store.pruneMutex guards their changes.
 	minLocalCount atomic.Uint64
 	sweptCount    uint64
+	isEvicted     atomic.Bool
 	sweep         *indexSweep
+	// offload is guarded by Store.offloader.mutex.
+	offload tableOffload
 
 	// nextIndex is the number of versions, queued ones included. Store.batchMutex guards it and scannedIndexes.
 	nextIndex      proof.VersionIndex
@@ -96,15 +100,18 @@ func (store *Store) newBitmapSource(kind spaceKind, id table.ID) bitmap.Source {
 func (store *Store) addTable(manifest tableManifest, pruning tablePruning) *tableStore {
 	id, versionCount := manifest.id, manifest.extent.RecordCount()
 	added := &tableStore{
-		store:        store,
-		id:           id,
-		log:          recordlog.Open(store.getVersionLogOptions(id), pruning.prefix, manifest.extent),
-		sweptCount:   pruning.sweptCount,
-		seed:         maphash.MakeSeed(),
-		initialCount: versionCount,
-		nextIndex:    proof.VersionIndex(versionCount),
-		rowCount:     manifest.rowCount,
+		store:      store,
+		id:         id,
+		cold:       store.newColdLog(),
+		sweptCount: pruning.sweptCount,
+		seed:       maphash.MakeSeed(),
+		nextIndex:  proof.VersionIndex(versionCount),
+		rowCount:   manifest.rowCount,
 	}
+	logOptions := store.getVersionLogOptions(id)
+	logOptions.Cold = added.cold
+	added.log = recordlog.Open(logOptions, pruning.prefix, manifest.extent)
+	added.isEvicted.Store(pruning.isEvicted)
 	added.minLocalCount.Store(pruning.minLocalCount)
 	added.bitmap = bitmap.Open(store.newBitmapSource(spaceBitmap, id), store.bitmapPool, versionCount, manifest.bitmapRoot)
 	added.updateSummary()
@@ -147,6 +154,8 @@ func (reader *versionReader) recoverFromReadError(index uint64, err error) (payl
 	switch {
 	case isArchiveOutage(err):
 		return reader.table.store.getSubstitute(reader.table.id, index, err)
+	case isColdDamage(err):
+		return reader.table.store.getSubstitute(reader.table.id, index, reader.table.reportColdDamage(err))
 	case !errors.Is(err, recordlog.ErrPruned):
 		return nil, reader.table.reportReadError(err)
 	case reader.cursor.IsCacheOnly:

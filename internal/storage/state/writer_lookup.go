@@ -87,10 +87,12 @@ type slotLoader struct {
 	// isCacheOnly leaves the slots unloaded that need I/O. readSlots, unless nil, limits those reads across loaders.
 	isCacheOnly bool
 	readSlots   chan struct{}
+	// waitsForArchive is set for a Writer, which must not fail during an outage.
+	waitsForArchive bool
 }
 
 func (writer *Writer) getLoader() slotLoader {
-	return slotLoader{store: writer.store, base: writer.base}
+	return slotLoader{store: writer.store, base: writer.base, waitsForArchive: true}
 }
 
 func (slot *keySlot) getSpace() lsm.Space {
@@ -232,7 +234,15 @@ func (loader slotLoader) searchGroup(slots []keySlot) {
 }
 
 // loadSlot reads the newest version of a slot's key in loader.base. Different slots may load concurrently.
-func (loader slotLoader) loadSlot(slot *keySlot, limits recordlog.Limits) (err error) {
+func (loader slotLoader) loadSlot(slot *keySlot, limits recordlog.Limits) error {
+	for {
+		if err := loader.tryLoadSlot(slot, limits); err == nil || !loader.waitsForArchive || !loader.store.WaitForArchive(err) {
+			return err
+		}
+	}
+}
+
+func (loader slotLoader) tryLoadSlot(slot *keySlot, limits recordlog.Limits) (err error) {
 	reader, hasVersion := slot.table.newVersionReader(), false
 	versionCount := loader.base.VersionCount(slot.table.id)
 	if slot.hint.isSet {
@@ -338,8 +348,8 @@ func (writer *Writer) ReleaseIterator(iterator *Iterator) {
 func (writer *Writer) acquireIterator() *Iterator {
 	iterator := writer.idleIterator
 	if iterator == nil {
-		return new(Iterator)
+		iterator = new(Iterator)
 	}
-	writer.idleIterator = nil
+	writer.idleIterator, iterator.waitsForArchive = nil, true
 	return iterator
 }

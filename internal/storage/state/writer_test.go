@@ -2,7 +2,6 @@ package state_test
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,27 +51,6 @@ func TestDeletedLargestKeyKeepsItsHistoryAfterARestart(t *testing.T) {
 	actual, _, err := store.Snapshot().GetVersion(schema.ID, largest.Key)
 	require.NoError(t, err)
 	require.Equal(t, []proof.VersionIndex{3, 1}, []proof.VersionIndex{actual.Index, actual.Previous})
-}
-
-func TestPreloadCachesOldVersionsAndIgnoresInvalidOnes(t *testing.T) {
-	options := state.Options{Directory: "state", FS: vfs.NewMem()}
-	store, err := state.Open(options)
-	require.NoError(t, err)
-	schema := createTable(t, store)
-	commitWrites(t, store, schema, statetest.NewWrite(schema, 0, 0, nil))
-	commitWrites(t, store, schema, slices.Repeat([]state.Write{statetest.NewWrite(schema, 1, 0, nil)}, 1<<17)...)
-	require.NoError(t, store.Close())
-
-	store, err = state.Open(options)
-	require.NoError(t, err)
-	store.PreloadVersions(func(yield func(table.ID, proof.VersionIndex) bool) {
-		_ = yield(schema.ID+1, 0) && yield(schema.ID, 1<<60) && yield(schema.ID, 0)
-	})
-	expectedReadCount := store.CountLogReads()
-	_, err = store.ReadVersion(schema.ID, 0)
-	require.NoError(t, err)
-	require.Equal(t, expectedReadCount, store.CountLogReads())
-	require.NoError(t, store.Close())
 }
 
 func TestKeysWithEqualHashesStayDistinct(t *testing.T) {

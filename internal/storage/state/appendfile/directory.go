@@ -17,13 +17,14 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/internal/storage/state/coldlog"
 )
 
 // ErrCorrupt is wrapped by every error that reports damaged or missing stored data.
 var ErrCorrupt = fmt.Errorf("%w in the state store", durable.ErrCorrupt)
 
 // ErrNotCached is returned by a cache-only read that would need I/O.
-var ErrNotCached = errors.New("the data is not cached")
+var ErrNotCached = coldlog.ErrNotCached
 
 // Directory is a set of files that share a block cache. It is safe for concurrent use.
 type Directory struct {

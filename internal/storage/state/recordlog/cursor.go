@@ -6,15 +6,11 @@ import (
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
+	"github.com/vinterhall/vinterdb/internal/storage/state/coldlog"
 )
 
-// Limits makes a Cursor refuse expensive reads. The zero value refuses none.
-type Limits struct {
-	// MaxLength, unless 0, makes a longer record fail with ErrRecordTooLong before it is read.
-	MaxLength uint64
-	// IsCacheOnly makes a read that needs I/O fail with appendfile.ErrNotCached.
-	IsCacheOnly bool
-}
+// Limits makes a Cursor refuse expensive reads.
+type Limits = coldlog.Limits
 
 // Cursor reads records in any order, and nearby ascending ones without reading an offset.
 type Cursor struct {
@@ -25,32 +21,39 @@ type Cursor struct {
 	nextIndex uint64 // The record at which reader stands; 0 if reader is not positioned.
 	// segment is the file of reader, or nil for the records file.
 	segment *segmentFile
-	// isInSegment describes the last seek, even if that failed.
-	isInSegment bool
+	cold    coldlog.Cursor
+	// source describes the last seek, even if that failed.
+	source Source
 }
 
 // NewCursor returns a cursor, which is not safe for concurrent use.
 func (log *Log) NewCursor() Cursor { return Cursor{log: log} }
 
-// IsInSegment reports whether the last read used a segment.
-func (cursor *Cursor) IsInSegment() bool { return cursor.isInSegment }
+// GetSource returns the source of the last read.
+func (cursor *Cursor) GetSource() Source { return cursor.source }
 
 // ReadRecord returns the payload of an existing record, after checking its checksum. The payload is
 // immutable and stays valid. Damage is reported as a *CorruptionError, and a pruned record as ErrPruned.
 func (cursor *Cursor) ReadRecord(index uint64) (payload []byte, err error) {
 	for {
 		prefix := cursor.log.prefix.Load()
-		var stored storedRecord
-		if stored, err = cursor.readStored(prefix, index); err == nil {
+		isCold := false
+		if cursor.log.isCold(prefix, index) {
+			payload, isCold, err = cursor.readColdRecord(prefix, index)
+		} else if stored, readErr := cursor.readStored(prefix, index); readErr == nil {
 			payload, err = cursor.log.expandRecord(index, stored, cursor.Limits)
+		} else {
+			err = readErr
+		}
+		cursor.nextIndex = index + 1
+		if isCold || err != nil {
+			cursor.nextIndex, cursor.segment = 0, nil
 		}
 		if err == nil {
-			cursor.nextIndex = index + 1
 			return payload, nil
 		}
-		cursor.nextIndex, cursor.segment = 0, nil
 		if cursor.log.prefix.Load() == prefix { // Otherwise pruning may have just deleted the file.
-			return nil, cursor.log.wrapError(index, cursor.isInSegment, err)
+			return nil, cursor.log.wrapError(index, cursor.source, err)
 		}
 	}
 }
@@ -65,12 +68,12 @@ func (cursor *Cursor) readStored(prefix *Prefix, index uint64) (storedRecord, er
 // seekRecord moves the reader to a record. Without a prefix it uses only the records file.
 func (cursor *Cursor) seekRecord(prefix *Prefix, index uint64) error {
 	if prefix != nil && index < prefix.extent.RecordCount() {
-		cursor.isInSegment = true
+		cursor.source = SourceSegment
 		if err := cursor.seekInSegment(&prefix.Segments[prefix.FindSegment(index)], index); !prefix.IsSealed || !errors.Is(err, ErrPruned) {
 			return err
 		}
 	}
-	cursor.isInSegment = false
+	cursor.source = SourceRecords
 	return cursor.seekInRecords(index)
 }
 
@@ -179,4 +182,28 @@ func readPayload(reader *appendfile.Reader, index, maxLength uint64) ([]byte, er
 		return nil, errInvalidReference
 	}
 	return stored.content, err
+}
+
+// VisitRecords passes the flushed records [first, end) to visit, each with the error of its read. It bypasses the cache
+// for those after the prefix, so a payload is valid only during the call. first must be a multiple of GroupLength.
+func (log *Log) VisitRecords(first, end uint64, visit func(index uint64, payload []byte, readErr error) error) error {
+	index, cursor := first, log.NewCursor()
+	if offset, err := readOffset(log.offsets.NewReader(computeOffsetBytes(first))); first >= log.GetPrefix().End() && err == nil {
+		for records := log.records.NewUncachedReader(offset); index < end; index++ {
+			_, payload, err := log.readDensePayload(&records, index)
+			if err != nil {
+				break // The cursor locates the damage, or finds that the prefix has grown.
+			}
+			if err := visit(index, payload, nil); err != nil {
+				return err
+			}
+		}
+	}
+	for ; index < end; index++ {
+		payload, err := cursor.ReadRecord(index)
+		if err := visit(index, payload, err); err != nil {
+			return err
+		}
+	}
+	return nil
 }

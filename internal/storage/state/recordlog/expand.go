@@ -73,16 +73,20 @@ func (expander *expander) buildPayload(content []byte) ([]byte, error) {
 func (expander *expander) appendSpan(payload []byte, link reference) (_ []byte, err error) {
 	var cursor Cursor
 	var visitedIndexes []uint64
+	start, isCold := len(payload), false
 	for next := &link; next != nil; {
 		location := next.jump
-		if expander.prefix != nil && location.Index < expander.prefix.End() {
+		if expander.prefix != nil && location.Index < expander.prefix.End() && !expander.log.IsOnlyCold(location.Index) {
 			location = next.source
 		}
 		cursor, visitedIndexes = Cursor{Limits: expander.limits, log: expander.log}, append(visitedIndexes, location.Index)
+		if isCold = expander.prefix != nil && expander.log.isCold(expander.prefix, location.Index); isCold {
+			payload, err = expander.appendColdSpan(payload, location, link.length)
+			break
+		}
 		next, err = cursor.seekSpan(expander.prefix, location)
 	}
-	start := len(payload)
-	if err == nil {
+	if err == nil && !isCold {
 		payload, err = cursor.reader.AppendBytes(payload, uint64(link.length))
 	}
 	if err == nil {
@@ -99,7 +103,7 @@ func (expander *expander) locateDamage(indexes []uint64, cause error) error {
 	for _, index := range indexes {
 		cursor := expander.log.NewCursor()
 		if _, err := cursor.readStored(expander.prefix, index); errors.Is(err, appendfile.ErrCorrupt) {
-			return expander.log.wrapError(index, cursor.isInSegment, err)
+			return expander.log.wrapError(index, cursor.source, err)
 		}
 	}
 	return fmt.Errorf("span shared with record index=%d: %w", indexes[len(indexes)-1], cause)

@@ -7,7 +7,8 @@
 //
 // The checksum is seeded with the record's index, so it also detects a damaged offset. Tree nodes
 // below level 5 are recomputed from their records. Pruning replaces the beginning of the three
-// files with a Prefix, which keeps only some of its records. A record can refer to bytes of an earlier one: see Record.
+// files with a Prefix, which keeps only some of its records, or none if a coldlog.Log has them.
+// A record can refer to bytes of an earlier one: see Record.
 package recordlog
 
 import (
@@ -20,6 +21,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
+	"github.com/vinterhall/vinterdb/internal/storage/state/coldlog"
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/merkle"
 )
@@ -32,7 +34,7 @@ const (
 )
 
 // ErrRecordTooLong means that a record exceeds Cursor.MaxLength.
-var ErrRecordTooLong = errors.New("record exceeds the cursor's MaxLength")
+var ErrRecordTooLong = coldlog.ErrRecordTooLong
 
 var errAwaitsRepair = fmt.Errorf("%w: the record failed a scrub and awaits repair", appendfile.ErrCorrupt)
 
@@ -136,6 +138,7 @@ type Log struct {
 	directory              *appendfile.Directory
 	name                   string
 	prefix                 atomic.Pointer[Prefix]
+	cold                   *coldlog.Log
 	hashPayload            func(payload []byte) merkle.Hash
 	records, offsets, tree *appendfile.File
 	encoder                encoder
@@ -152,6 +155,8 @@ type Options struct {
 	HashPayload func(payload []byte) merkle.Hash
 	// ChunkBytes is appendfile.File.ChunkBytes for the records.
 	ChunkBytes uint64
+	// Cold, if set, has the first records in an archive.
+	Cold *coldlog.Log
 }
 
 // Open returns a log without performing I/O. prefix is zero unless the log has been pruned.
@@ -169,6 +174,7 @@ func newLog(options Options, prefix Prefix, extent Extent, openFile func(name st
 	log := &Log{
 		directory:   options.Directory,
 		name:        options.Name,
+		cold:        options.Cold,
 		hashPayload: options.HashPayload,
 		records:     openFile(options.Name+".records", extent.RecordBytes),
 		offsets:     openFile(options.Name+".offsets", computeOffsetBytes(extent.RecordCount())),
@@ -261,10 +267,13 @@ func (log *Log) UnloadTails() {
 }
 
 // ReadNode implements merkle.NodeReader. The caller must check that the node is complete. Of the nodes within
-// the prefix it has only those that the later records need, and returns ErrPruned for the others.
+// the prefix it has only those that the later records need or Options.Cold has, and returns ErrPruned for the others.
 func (log *Log) ReadNode(level uint8, index uint64) (merkle.Hash, error) {
 	for {
 		prefix := log.prefix.Load()
+		if log.isCold(prefix, (index+1)<<level-1) {
+			return log.readColdNode(level, index)
+		}
 		if (index+1)<<level <= prefix.End() && !prefix.IsSealed {
 			return prefix.getFrontierNode(level, index)
 		}
@@ -298,10 +307,10 @@ func (log *Log) readDenseNode(level uint8, index uint64) (merkle.Hash, error) {
 
 // CorruptionError reports damage at or near one record. It wraps appendfile.ErrCorrupt.
 type CorruptionError struct {
-	LogName     string
-	Index       uint64
-	IsInSegment bool
-	Cause       error
+	LogName string
+	Index   uint64
+	Source  Source
+	Cause   error
 }
 
 func (err *CorruptionError) Error() string {
@@ -310,9 +319,9 @@ func (err *CorruptionError) Error() string {
 
 func (err *CorruptionError) Unwrap() error { return err.Cause }
 
-func (log *Log) wrapError(index uint64, isInSegment bool, err error) error {
+func (log *Log) wrapError(index uint64, source Source, err error) error {
 	if _, isLocated := errors.AsType[*CorruptionError](err); !isLocated && errors.Is(err, appendfile.ErrCorrupt) {
-		return &CorruptionError{LogName: log.name, Index: index, IsInSegment: isInSegment, Cause: err}
+		return &CorruptionError{LogName: log.name, Index: index, Source: source, Cause: err}
 	}
 	return err
 }

@@ -83,7 +83,7 @@ func (scrubber *Scrubber) CheckNextGroup() (isDone bool, err error) {
 	} else if err == nil && checked.RecordCount()%GroupLength == 0 {
 		scrubber.checked = checked.clone()
 	}
-	return false, scrubber.log.wrapError(firstIndex, false, err)
+	return false, scrubber.log.wrapError(firstIndex, SourceRecords, err)
 }
 
 func (extent *Extent) clone() Extent {
@@ -118,7 +118,7 @@ func (log *Log) FindRecordEnd(index uint64) (uint64, error) {
 	}
 	cursor := log.NewCursor()
 	_, err := cursor.readStored(nil, index)
-	return cursor.reader.Offset(), log.wrapError(index, false, err)
+	return cursor.reader.Offset(), log.wrapError(index, SourceRecords, err)
 }
 
 // RewriteGroup durably overwrites the group that follows start with authentic records. It must not

@@ -6,7 +6,6 @@ import (
 	"io"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
-	"github.com/vinterhall/vinterdb/proof/merkle"
 )
 
 // WriteSegment durably writes a segment from the log's own flushed records, and checks it against selection.Root.
@@ -34,6 +33,15 @@ func ImportSegment(options Options, selection Selection, entries io.Reader) (Seg
 	})
 }
 
+// VisitSegment is ImportSegment without a file. Only selection.OnRecord receives the records.
+func VisitSegment(options Options, selection Selection, entries io.Reader) error {
+	encoder, reader := newSegmentEncoder(io.Discard, selection, options.HashPayload), appendfile.NewStreamReader(entries)
+	if err := encoder.addEntries(&reader, selection.First, selection.End()); err != nil {
+		return err
+	}
+	return encoder.finishEntries()
+}
+
 func writeSegmentFile(options Options, selection Selection, addContent func(*segmentEncoder) error) (Segment, error) {
 	segment := Segment{Subtree: selection.Subtree, RecordCount: uint64(len(selection.Indexes))}
 	if segment.RecordCount == 0 {
@@ -54,17 +62,24 @@ func writeSegmentFile(options Options, selection Selection, addContent func(*seg
 // copySubtree passes the log's content to encoder, bypassing the cache. It can fail if the prefix changes meanwhile.
 func (log *Log) copySubtree(encoder *segmentEncoder) (err error) {
 	prefix := log.prefix.Load()
+	coldEnd := uint64(0)
 	if encoder.selection.NeedsSealedRecords {
-		prefix = new(Prefix)
-	}
-	for err == nil && encoder.nextIndex < encoder.segment.End() {
-		if encoder.nextIndex < prefix.End() {
-			err = copySegment(encoder, &prefix.Segments[prefix.FindSegment(encoder.nextIndex)])
-		} else {
-			err = log.copyDenseRecords(encoder)
+		if coldEnd = min(log.cold.End(), prefix.End()); prefix.IsSealed {
+			prefix = new(Prefix)
 		}
 	}
-	return log.wrapError(encoder.nextIndex, encoder.nextIndex < prefix.End(), err)
+	source := SourceRecords
+	for err == nil && encoder.nextIndex < encoder.segment.End() {
+		switch {
+		case encoder.nextIndex < coldEnd:
+			source, err = SourceCold, log.copyColdRecords(encoder, min(coldEnd, encoder.segment.End()))
+		case encoder.nextIndex < prefix.End():
+			source, err = SourceSegment, copySegment(encoder, &prefix.Segments[prefix.FindSegment(encoder.nextIndex)])
+		default:
+			source, err = SourceRecords, log.copyDenseRecords(encoder)
+		}
+	}
+	return log.wrapError(encoder.nextIndex, source, err)
 }
 
 func copySegment(encoder *segmentEncoder, source *Segment) error {
@@ -84,17 +99,8 @@ func (log *Log) copyDenseRecords(encoder *segmentEncoder) error {
 	records := log.records.NewUncachedReader(0)
 	for {
 		groupStart := encoder.getNextKept() / GroupLength * GroupLength
-		for level, index := range merkle.CoverRange(encoder.nextIndex, groupStart) {
-			hash, err := log.readDenseNode(level, index)
-			if err == nil {
-				err = encoder.addNode(level, hash)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		if groupStart == encoder.segment.End() {
-			return nil
+		if err := encoder.addNodes(groupStart, log.readDenseNode); err != nil || groupStart == encoder.segment.End() {
+			return err
 		}
 		offset, err := readOffset(log.offsets.NewReader(computeOffsetBytes(groupStart)))
 		if err != nil {
@@ -137,7 +143,7 @@ func (log *Log) ScrubSegment(segment *Segment, throttle func() error) error {
 	if errors.Is(err, appendfile.ErrCorrupt) {
 		segment.file.isDamaged.Store(true)
 	}
-	return log.wrapError(segment.First, true, err)
+	return log.wrapError(segment.First, SourceSegment, err)
 }
 
 type comparingWriter struct{ stored appendfile.Reader }

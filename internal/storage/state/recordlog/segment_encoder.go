@@ -16,7 +16,7 @@ type Selection struct {
 	Subtree
 	// Indexes are the records to keep, in ascending order.
 	Indexes []uint64
-	// NeedsSealedRecords says that the segments of the source's sealed prefix lack some of them.
+	// NeedsSealedRecords says that the segments of the source's prefix lack some of them, which are sealed or cold.
 	NeedsSealedRecords bool
 	// OnRecord, if set, is called for each kept record, before the segment is verified. It may sleep.
 	OnRecord func(index uint64, payload []byte) error
@@ -65,6 +65,20 @@ func (encoder *segmentEncoder) addNode(level uint8, hash merkle.Hash) error {
 		encoder.gap = encoder.gap[:last]
 	}
 	encoder.gap = append(encoder.gap, node)
+	return nil
+}
+
+// addNodes extends the gap to end.
+func (encoder *segmentEncoder) addNodes(end uint64, readNode func(level uint8, index uint64) (merkle.Hash, error)) error {
+	for level, index := range merkle.CoverRange(encoder.nextIndex, end) {
+		hash, err := readNode(level, index)
+		if err == nil {
+			err = encoder.addNode(level, hash)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

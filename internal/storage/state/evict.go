@@ -1,0 +1,125 @@
+package state
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/merkle"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// A table keeps its live versions in segments while they take at most 1/smallTablesPerLimit of Options.MaxLocalBytes.
+const smallTablesPerLimit = 64
+
+// keepsLiveVersions is true for the tables that a node needs to start and to authenticate its clients.
+func keepsLiveVersions(id table.ID) bool {
+	return id < catalog.FirstUserTableID && id != catalog.IdempotencyKeysID
+}
+
+// Evict deletes the local copies of offloaded versions up to maxHeight, also of live ones. Unless isUrgent, it keeps the
+// conflict window, and leaves small tables to Prune or Seal.
+func (store *Store) Evict(maxHeight proof.Height, isUrgent bool) (err error) {
+	store.pruneMutex.Lock()
+	defer store.pruneMutex.Unlock()
+	height := min(maxHeight, store.SyncedHeight())
+	if !isUrgent {
+		windowBase, err := store.FindWindowBase(store.SyncedHeight())
+		if height = min(height, windowBase); err != nil {
+			return err
+		}
+	}
+	snapshot, err := store.readCounts(max(height, store.BaseHeight()))
+	if err != nil {
+		return err
+	}
+	manifests, err := store.readManifests()
+	for _, manifest := range manifests.tables {
+		counts := snapshot.getCounts(manifest.id)
+		target := counts.table
+		if target == nil || target.cold.End() == 0 || keepsLiveVersions(target.id) || target.isDiscarded() ||
+			!isUrgent && !target.isEvicted.Load() && target.isSmall(&manifest) {
+			continue
+		}
+		if tableErr := target.evictVersions(alignToPrefix(counts.versionCount)); tableErr != nil {
+			err = errors.Join(err, fmt.Errorf("evict table=%d: %w", target.id, target.reportReadError(tableErr)))
+		}
+	}
+	return errors.Join(err, store.removeReplacedSegments())
+}
+
+func (target *tableStore) isSmall(manifest *tableManifest) bool {
+	var segmentBytes uint64 // These include tombstones.
+	for _, segment := range target.log.GetPrefix().Segments {
+		segmentBytes += segment.EntryBytes
+	}
+	maxBytes := target.store.options.MaxLocalBytes
+	return maxBytes == 0 || max(segmentBytes, manifest.rowCount*target.estimateRecordBytes(manifest)) <= maxBytes/smallTablesPerLimit
+}
+
+// evictVersions deletes the offloaded records below maxEnd, and the offloaded segments. It requires Store.pruneMutex.
+func (target *tableStore) evictVersions(maxEnd uint64) error {
+	pruning, coldEnd := target.getPruning(), target.cold.End()
+	current := target.log.GetPrefix()
+	hasOffloadedRecords := func(segment recordlog.Segment) bool { return segment.RecordCount > 0 && segment.End() <= coldEnd }
+	freesFiles := slices.ContainsFunc(current.Segments, hasOffloadedRecords)
+	if coldEnd < current.End() {
+		pruning.prefix.Segments = slices.Clone(current.Segments)
+		for ordinal, segment := range current.Segments {
+			if hasOffloadedRecords(segment) {
+				pruning.prefix.Segments[ordinal] = recordlog.Segment{Subtree: segment.Subtree}
+			}
+		}
+	} else if end := max(min(maxEnd, coldEnd), current.End()); end > 0 {
+		frontier, frontierErr := merkle.LoadFrontier(target.cold, end)
+		recordBytes, err := target.log.FindRecordEnd(end - 1)
+		if err := errors.Join(frontierErr, err); err != nil {
+			return err
+		}
+		pruning.prefix = recordlog.NewEmptyPrefix(&frontier)
+		pruning.prefix.RecordBytes = recordBytes
+		freesFiles = freesFiles || current.IsSealed || recordBytes-current.RecordBytes >= target.store.options.ChunkBytes/2
+	}
+	if pruning.isEvicted = true; freesFiles {
+		if err := target.commitPruning(pruning, nil); err != nil {
+			return err
+		}
+	}
+	if target.log.GetPrefix().IsSealed {
+		return nil
+	}
+	return target.log.DiscardPrefix()
+}
+
+// raiseMinLocalCount lets a pruned store sweep the past index entries of an evicted table.
+func (target *tableStore) raiseMinLocalCount(end uint64, isSealed bool) error {
+	pruning := target.getPruning()
+	if end = min(end, pruning.prefix.End()); isSealed || end <= pruning.minLocalCount {
+		return nil
+	}
+	pruning.minLocalCount = end
+	return target.commitPruning(pruning, nil)
+}
+
+// ShrinkIfLarge keeps the versions of a store that is being filled, and that no node maintains yet, within a quarter of
+// Options.MaxLocalBytes. addedBytes is the caller's count of the bytes since the last call that reset it.
+func (store *Store) ShrinkIfLarge(ctx context.Context, addedBytes *uint64) (err error) {
+	const stepsPerLimit = 8
+	if store.options.MaxLocalBytes == 0 || *addedBytes < store.options.MaxLocalBytes/stepsPerLimit {
+		return nil
+	}
+	*addedBytes = 0
+	defer store.SuspendPacing()()
+	err = store.Sync()
+	for isDone := false; !isDone && err == nil; {
+		isDone, err = store.Offload(ctx, OffloadOptions{})
+	}
+	if err != nil {
+		return err
+	}
+	return store.Evict(store.Height(), false)
+}

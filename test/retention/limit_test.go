@@ -1,0 +1,188 @@
+package retention
+
+import (
+	"cmp"
+	"database/sql"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
+	"github.com/vinterhall/vinterdb/internal/storage/archive/archivetest"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+const (
+	limitMiB = 64
+	// The documents take more than the limit in the ledger and again in the state.
+	documentCount, documentBytes, documentsPerInsert = 64_000, 1100, 200
+)
+
+// startLimitedNetwork gives party1's nodes the limit and archiveURL. party2 keeps everything on its disks.
+func startLimitedNetwork(t *testing.T, archiveURL string) *network {
+	n := &network{t: t, Cluster: clustertest.Start(t, cluster.Options{
+		Topology: cluster.Topology{PartyCount: 2, ReplicaCount: 2, LogNodeCount: 1}, ArchiveURL: archiveURL, MaxLocalMiB: limitMiB,
+		EditGenesis: func(genesis *proof.Genesis) { genesis.Limits.ConflictWindowWrites = 4000 },
+		EditConfig: func(name string, config *nodeconfig.Config) {
+			if !strings.HasPrefix(name, "party1") {
+				config.Storage = nodeconfig.StorageConfig{CacheMiB: config.Storage.CacheMiB, HistoryRetention: nodeconfig.RetainAll}
+			}
+		},
+	})}
+	n.executeStatement(n.OpenDB(prunedNode), "CREATE TABLE documents (id INT PRIMARY KEY, amount INT, body TEXT, KEY (amount))")
+	return n
+}
+
+// executeWhenAccepted repeats a statement that a node has refused, because its uploads lag.
+func (n *network) executeWhenAccepted(db *sql.DB, statement string) {
+	clustertest.WaitUntil(n.t, func() error {
+		_, err := db.Exec(statement)
+		if err != nil {
+			require.Regexp(n.t, "^Error (1290|1637)", err.Error())
+		}
+		return err
+	})
+}
+
+func formatDocumentInsert(firstID int) string {
+	random, rows := rand.New(rand.NewPCG(uint64(firstID), 0)), make([]string, documentsPerInsert)
+	for index := range rows {
+		body := make([]byte, documentBytes)
+		for offset := range body {
+			body[offset] = byte('a' + random.IntN(16))
+		}
+		rows[index] = fmt.Sprintf("(%d, %d, '%s')", firstID+index, random.IntN(1000), body)
+	}
+	return "INSERT INTO documents VALUES " + strings.Join(rows, ",")
+}
+
+func (n *network) loadDocuments(firstID, endID int) {
+	db := n.OpenDB(prunedNode)
+	for ; firstID < endID; firstID += documentsPerInsert {
+		n.executeWhenAccepted(db, formatDocumentInsert(firstID))
+		n.requireLimits()
+	}
+}
+
+func (n *network) requireLimits() {
+	for _, name := range []string{prunedNode, prunedSibling, ownVerifier} {
+		var byteCount int64
+		require.NoError(n.t, filepath.Walk(n.GetNode(name).DataDirectory, func(_ string, info fs.FileInfo, err error) error {
+			if err == nil { // A file may vanish.
+				byteCount += info.Size()
+			}
+			return nil
+		}))
+		require.LessOrEqual(n.t, byteCount, int64(limitMiB<<20), name)
+	}
+}
+
+func (n *network) readMetric(name, metric string) float64 {
+	metrics, err := n.GetNode(name).Get(n.t.Context(), "/metrics")
+	require.NoError(n.t, err)
+	value, err := strconv.ParseFloat(string(regexp.MustCompile(`\nvinterdb_` + metric + ` (.*)`).FindSubmatch(metrics)[1]), 64)
+	require.NoError(n.t, err)
+	return value
+}
+
+func (n *network) restartNodes(names ...string) {
+	n.KillNodes(names...)
+	n.StartNodes(names...)
+}
+
+// requireEqualDocuments compares a replica node of party1 with completeNode. Its reads may wait for a repair.
+func (n *network) requireEqualDocuments(name, earlyHeight string) {
+	db, complete := n.OpenDB(name), n.OpenDB(completeNode)
+	n.executeWhenAccepted(db, "UPDATE documents SET amount = amount + 1 WHERE id IN (7, 9000)")
+	height := n.queryText(db, "SELECT LEDGER_HEIGHT()")
+	require.Equal(n.t, "1", n.queryText(complete, "SELECT WAIT_FOR_HEIGHT("+height+", 60)"))
+	for _, query := range []string{
+		"SELECT LEDGER_DIGEST(" + height + ")",
+		"SELECT CONCAT(COUNT(*), ' ', SUM(amount), ' ', SUM(CRC32(body))) FROM documents",
+		"SELECT SUM(CRC32(body)) FROM documents WHERE amount = 17",
+		"SELECT CONCAT(COUNT(*), ' ', SUM(amount)) FROM documents AS OF " + earlyHeight,
+		"SELECT CONCAT(COUNT(*), ' ', SUM(amount)) FROM LEDGER_HISTORY('documents', 7)",
+		"SELECT CONCAT(COUNT(*), ' ', SUM(amount)) FROM LEDGER_CHANGES('documents', 1, " + earlyHeight + ")",
+	} {
+		var actual string
+		clustertest.WaitUntil(n.t, func() error { return db.QueryRow(query).Scan(&actual) })
+		require.Equal(n.t, n.queryText(complete, query), actual, query)
+	}
+}
+
+func (n *network) auditDocuments(arguments ...string) {
+	verifier := n.GetNode(ownVerifier)
+	clustertest.RunSuccessfully(n.t, "vinterdb-audit", append(arguments, "--genesis", n.GenesisFile, "--url", verifier.HTTPURL, "--token", verifier.Token,
+		"--table", "trade.documents", "--output", filepath.Join(n.t.TempDir(), "output"))...)
+}
+
+func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
+	t.Parallel()
+	server := archivetest.StartS3Server(t)
+	n := startLimitedNetwork(t, server.URL)
+	n.loadDocuments(0, documentCount/4)
+	earlyHeight := n.queryText(n.OpenDB(prunedNode), "SELECT LEDGER_HEIGHT()")
+	n.loadDocuments(documentCount/4, documentCount)
+	require.Positive(t, n.readMetric(prunedNode, "adopted_objects_total"))
+	n.requireEqualDocuments(prunedSibling, earlyHeight)
+	n.auditDocuments("prove", "--key", "100")
+	n.auditDocuments("export", "--height", earlyHeight)
+
+	// Replay gets the cold rows from the other party, and statements fail.
+	server.IsDown.Store(true)
+	n.executeStatement(n.OpenDB(completeNode), "UPDATE documents SET amount = 0 WHERE id IN (1000, 5000, 12000)")
+	n.restartNodes(prunedNode)
+	db, height := n.OpenDB(prunedNode), n.queryText(n.OpenDB(completeNode), "SELECT LEDGER_HEIGHT()")
+	require.Equal(t, "1", n.queryText(db, "SELECT WAIT_FOR_HEIGHT("+height+", 60)"))
+	require.ErrorContains(t, db.QueryRow("SELECT body FROM documents WHERE id = 20000").Scan(new(string)), "Error 1290 (HY000): the archive is unavailable")
+	n.executeWhenAccepted(db, "INSERT INTO documents VALUES (1000000, 0, '')")
+
+	objects, err := filepath.Glob(filepath.Join(server.Directory, "party1", "versions-*"))
+	require.NoError(t, err)
+	for index, path := range objects[:6] {
+		require.NoError(t, []func() error{func() error { return os.Remove(path) }, func() error { return os.Truncate(path, 5000) }}[index%2]())
+	}
+	server.IsDown.Store(false)
+	n.requireEqualDocuments(prunedNode, earlyHeight)
+
+	n.replaceDisk(prunedSibling)
+	n.StartNodes(prunedSibling)
+	n.requireEqualDocuments(prunedSibling, earlyHeight)
+	n.requireLimits()
+	n.WaitForStatus(ownVerifier, func(status httpapi.Status) bool { return fmt.Sprint(status.QuorumHeight) >= height })
+}
+
+func TestNodeRefusesWritesAtItsLimitUntilItsArchiveReturns(t *testing.T) {
+	t.Parallel()
+	server := archivetest.StartS3Server(t)
+	n := startLimitedNetwork(t, server.URL)
+	server.IsDown.Store(true)
+	db, nextID := n.OpenDB(prunedNode), 0
+	var refusal error
+	for ; refusal == nil; nextID += documentsPerInsert {
+		require.Less(t, nextID, documentCount)
+		_, refusal = db.Exec(formatDocumentInsert(nextID))
+	}
+	clustertest.WaitUntil(t, func() error {
+		if _, err := db.Exec("DELETE FROM documents WHERE id = 1"); err == nil || !strings.Contains(err.Error(), "storage.max_local_mib=64 is too low") {
+			return cmp.Or(err, errors.New("the node accepts writes"))
+		}
+		return nil
+	})
+	n.requireLimits()
+	server.IsDown.Store(false)
+	n.loadDocuments(nextID, nextID+documentCount/4)
+	n.requireEqualDocuments(prunedSibling, "20")
+}
