@@ -36,6 +36,12 @@ With them, 3,000 seeds passed: 81,294 stops, 14,042 restored disks and 1,288 rep
 
 A follower could do without the leader's signature, and so not wait for its disk. But the leader would then not know which checkpoints can exist, and a leader of the previous release would send false heartbeats.
 
+### Stalled followers
+
+Waiting for the shared height stopped the heartbeats when the disks of most followers stalled, although no checkpoint could exist. Each follower now answers a heartbeat with the height up to which it may have signed, and the
+leader publishes a heartbeat once the answers leave too few signers for a higher checkpoint. A restarted follower reports its whole log, because it has forgotten what it signed. Two unused fields of the Raft heartbeat carry this, so no revision is needed.
+With two of two, or three of four, followers stalled for 4 s, the simulated leader published no heartbeat before, and now five a second. A silent follower may have signed, so one dead and one stalled follower of two still stop them.
+
 ## The leader's packets
 
 With 117 emulated origins at 15,000 tx/s, the leader received 16,566 TCP segments per second and sent 11,399, against 17,680 and 12,170 without shares. About 13,000 are submissions and 8,000

@@ -21,6 +21,10 @@ type checkpointState struct {
 	// lastSignature is this node's newest one. It belongs to signedTerm.
 	lastSignature headSignature
 	signedTerm    uint64
+	// forgottenHeight bounds what the node may have signed before Raft started.
+	forgottenHeight proof.Height
+	// heartbeatTime is the leader's clock in the last heartbeat, which belongs to heartbeatTerm.
+	heartbeatTerm, heartbeatTime uint64
 	// pending is an unverified checkpoint that the log has not reached. It is not replaced by newer
 	// ones, or a node that lags under constant load would never reach any.
 	pending *proof.Checkpoint

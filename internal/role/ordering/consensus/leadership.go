@@ -70,6 +70,7 @@ type leadership struct {
 type follower struct {
 	activeUntil          time.Duration
 	sentCheckpointHeight proof.Height
+	signed               signingReport
 	// announcement is an append without batches that is due at announcementTime, or nil.
 	announcement     *raftpb.Message
 	announcementTime time.Duration
@@ -196,11 +197,11 @@ func (node *Node) recordConfirmation(confirmation raft.ReadState) {
 	}
 }
 
-// publishHeartbeats publishes the newest heartbeat that the checkpoint has reached.
+// publishHeartbeats publishes the newest heartbeat at whose time no checkpoint above the current one can have existed.
 func (node *Node) publishHeartbeats() {
 	leadership, height := node.leadership, node.log.CheckpointHeight()
 	for index, heartbeat := range slices.Backward(leadership.heartbeats) {
-		if heartbeat.Height <= height {
+		if heartbeat.Height <= height || node.excludesCheckpointAbove(height, heartbeat.ConfirmedAt) {
 			heartbeat.Height, leadership.heartbeats = height, slices.Delete(leadership.heartbeats, 0, index+1)
 			node.environment.PublishHeartbeat(heartbeat)
 			return

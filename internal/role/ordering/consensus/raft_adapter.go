@@ -30,6 +30,7 @@ func (node *Node) startRaft() {
 			committed = max(committed, uint64(applied.Height))
 		}
 	}
+	node.checkpoints.forgottenHeight = node.getLastEntry().Height
 	node.raft = getOrStop(raft.NewRawNode(&raft.Config{
 		ID: uint64(node.config.Self),
 		Storage: raftStorage{

@@ -167,6 +167,7 @@ func (node *Node) releaseMessage(message *raftpb.Message) {
 		epoch: node.getMembership().Epoch, signatures: signatures,
 		checkpoint: node.selectCheckpointToSend(destination, message.GetType() == raftpb.MsgHeartbeat),
 	}
+	node.addSigningReport(envelope)
 	if envelope.Type == raftpb.MsgVote || envelope.Type == raftpb.MsgPreVote {
 		envelope.unconfirmedTime = node.getUnconfirmedTime()
 	}
@@ -203,6 +204,7 @@ func (message *RaftMessage) deliver(node *Node, sender proof.NodeID) {
 	if message.Type == raftpb.MsgPreVote {
 		node.yieldToCandidate(sender, message)
 	}
+	node.takeSigningReport(sender, message)
 	unwrapped := &raftpb.Message{
 		Type: &message.Type, From: new(uint64(sender)), To: new(uint64(node.config.Self)),
 		Term: &message.Term, LogTerm: &message.LogTerm, Index: &message.Index, Commit: &message.Commit,

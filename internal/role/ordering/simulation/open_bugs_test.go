@@ -25,21 +25,3 @@ func TestASuddenExtremeFloodMakesNoPartyStale(t *testing.T) {
 	}
 	bugtest.ExpectFailure(t, "journal/bugs/sudden-flood-outruns-throttle.md", violation)
 }
-
-func TestHeartbeatsContinueWhileTheDisksOfAllFollowersStall(t *testing.T) {
-	t.Parallel()
-	w, _, followers := startSchedule(t, 3, noDefect)
-	for _, follower := range followers {
-		follower.syncDelay = 4 * time.Second
-	}
-	w.origins[0].enqueueTransaction()
-	w.runFor(500 * time.Millisecond)
-	heartbeatCount := w.counts["heartbeats"]
-	w.runFor(relay.MaxStaleness)
-	require.NoError(t, w.violation)
-	var violation error
-	if w.counts["heartbeats"] == heartbeatCount {
-		violation = fmt.Errorf("the leader published no heartbeat for %s", relay.MaxStaleness)
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/stalled-followers-stop-heartbeats.md", violation)
-}

@@ -182,3 +182,20 @@ func TestFollowersFormNoCheckpointWithoutTheLeadersSignature(t *testing.T) {
 		require.True(t, w.runUntil(time.Second, w.checker.isConverged), w.violation)
 	}
 }
+
+func TestHeartbeatsContinueWhileTheDisksOfMostFollowersStall(t *testing.T) {
+	t.Parallel()
+	for nodeCount, stalledCount := range map[int]int{3: 2, 5: 3} {
+		w, _, followers := startSchedule(t, nodeCount, noDefect)
+		for _, follower := range followers[:stalledCount] {
+			follower.syncDelay = 4 * time.Second
+		}
+		w.origins[0].enqueueTransaction()
+		w.runFor(500 * time.Millisecond)
+		heartbeatCount := w.counts["heartbeats"]
+		w.runFor(2 * time.Second)
+		require.NoError(t, w.violation)
+		require.Equal(t, 1, w.counts["transactions"], "the second transaction waits for the disks")
+		require.GreaterOrEqual(t, w.counts["heartbeats"], heartbeatCount+9, "nodeCount=%d", nodeCount)
+	}
+}
