@@ -37,6 +37,8 @@ const (
 type Workload struct {
 	ItemClientCount int
 	UsesConstraints bool
+	// UsesPayloads needs format version 4.
+	UsesPayloads bool
 	// AddedThinkTime lengthens every client's mean time between two transactions.
 	AddedThinkTime time.Duration
 }
@@ -104,6 +106,9 @@ func (s *Session) createTables() {
 	if s.workload.UsesConstraints {
 		statements = append(statements, constrainedTableDefinitions...)
 	}
+	if s.workload.UsesPayloads {
+		statements = append(statements, sealedTableDefinition)
+	}
 	conn := s.Network.Dial("party1-replica1")
 	for _, statement := range statements {
 		_, err := conn.Exec(statement)
@@ -122,6 +127,10 @@ func (s *Session) createTables() {
 func (s *Session) CheckHistory(outputDirectory string) {
 	s.stopClients()
 	s.readFinalState()
+	if s.workload.UsesPayloads {
+		s.CheckPayloads()
+		s.collectAlarms()
+	}
 	if s.workload.UsesConstraints {
 		s.readFinalConstrainedRows()
 	}
@@ -213,6 +222,9 @@ func (s *Session) startClients(seed uint64) {
 	s.clients.Go(func() { s.followFeed(ctx) })
 	if s.workload.ItemClientCount > 0 {
 		s.startItemClients(ctx, seed+1, s.workload.ItemClientCount)
+	}
+	if s.workload.UsesPayloads {
+		s.startPayloadClients(ctx, seed<<32)
 	}
 	if s.workload.UsesConstraints {
 		s.startConstraintClients(ctx, seed<<24)

@@ -85,7 +85,7 @@ func runScenario(t *testing.T, tested scenario) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(*seed, uint64(index)))
 			backend := newProcessBackend(t, prepareNetwork(t, tested, index))
-			s := NewSession(t, backend, Workload{ItemClientCount: tested.itemClientCount, UsesConstraints: tested.usesConstraints}, totals)
+			s := NewSession(t, backend, Workload{ItemClientCount: tested.itemClientCount, UsesConstraints: tested.usesConstraints, UsesPayloads: tested.activatedVersion == 0}, totals)
 			if tested.activatedVersion != 0 {
 				backend.activationArguments = backend.ApproveProposal("party1-replica1", "activate-format", fmt.Sprint(tested.activatedVersion))
 			}

@@ -147,6 +147,26 @@ func drawBytes(random *rand.Rand) []byte {
 	return content
 }
 
+// drawAttachments returns some of any kind, of which half have missing, damaged or swapped contents, or a huge length.
+func drawAttachments(random *rand.Rand) []proof.Attachment {
+	attachments := make([]proof.Attachment, max(0, random.IntN(5)-2))
+	for index := range attachments {
+		attachment := &attachments[index]
+		*attachment = proof.NewAttachment(proof.AttachmentKind(fault.DrawElement(random, []int{1, 1, 2, 3})), append(drawBytes(random), 1))
+		switch random.IntN(8) {
+		case 0:
+			attachment.Content = nil
+		case 1:
+			attachment.Content[0] ^= 1
+		case 2:
+			attachment.Content, attachments[0].Content = attachments[0].Content, attachment.Content
+		case 3:
+			attachment.Length, attachment.Content = 1<<random.IntN(32), nil
+		}
+	}
+	return attachments
+}
+
 func (peer *malformedPeer) sendFrames(ctx context.Context, conn *transport.Conn) error {
 	random := peer.newRandom()
 	for range 8 {
@@ -168,10 +188,11 @@ func (peer *malformedPeer) sendSubmissions(ctx context.Context, runtime *node.Ru
 		for range random.IntN(3) {
 			submission.Transactions = append(submission.Transactions, proof.Transaction{
 				Party: proof.PartyID(1 + random.IntN(maxPartyCount)), Nonce: random.Uint64(), Expiry: signedTime.Add(time.Second), Body: drawBytes(random),
+				Attachments:    drawAttachments(random),
 				IdempotencyKey: fmt.Append(nil, "request-", random.IntN(5000)), // The clients use such keys.
 			})
 		}
 		submission.Sign(runtime.InitialMembership, runtime.PrivateKey)
-		_ = client.Submit(random.Uint64(), submission.Encoded) // It fails while there is no leader.
+		_ = client.Submit(random.Uint64(), submission.EncodeWithContents()) // It fails while there is no leader.
 	}
 }

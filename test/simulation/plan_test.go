@@ -39,6 +39,7 @@ func drawPlan(seed uint64) plan {
 	if random.IntN(5) == 0 {
 		p.workload.ItemClientCount = 2
 	}
+	p.workload.UsesPayloads = random.IntN(4) > 0
 	return p
 }
 

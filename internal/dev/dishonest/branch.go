@@ -113,7 +113,11 @@ func (branch *Branch) appendBatch(timestamp proof.Timestamp, submissions []proof
 func (branch *Branch) appendBatchWithChange(timestamp proof.Timestamp, submissions []proof.Submission, change *proof.ConfigChange) error {
 	previous := branch.store.LastHeader()
 	branch.lastBatchTime = time.Now()
-	if err := branch.store.Append(proof.NewBatch(branch.store.Membership().Latest(), &previous, branch.term, timestamp, submissions, change)); err != nil {
+	batch, err := branch.service.payloads.addBatch(proof.NewBatch(branch.store.Membership().Latest(), &previous, branch.term, timestamp, submissions, change))
+	if err == nil {
+		err = branch.store.Append(batch)
+	}
+	if err != nil {
 		return err
 	}
 	return branch.signCheckpoint()

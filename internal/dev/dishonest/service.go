@@ -22,6 +22,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/internal/party/payloadsync"
 	"github.com/vinterhall/vinterdb/internal/role/ordering"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -35,6 +36,7 @@ type Service struct {
 	logger     *slog.Logger
 	group      *errgroup.Group
 	cancel     context.CancelFunc
+	payloads   payloadSet
 
 	mutex    sync.Mutex
 	branches []*Branch
@@ -75,7 +77,7 @@ func StartWithConfigs(ctx context.Context, configs []nodeconfig.Config) (*Servic
 		}
 		service.identities = append(service.identities, identity)
 	}
-	if err := service.loadMainBranch(configs); err != nil {
+	if err := service.loadMainBranch(ctx, configs); err != nil {
 		return nil, err
 	}
 	ctx, service.cancel = context.WithCancel(ctx)
@@ -111,7 +113,7 @@ func (service *Service) Close() error {
 	return err
 }
 
-func (service *Service) loadMainBranch(configs []nodeconfig.Config) error {
+func (service *Service) loadMainBranch(ctx context.Context, configs []nodeconfig.Config) error {
 	var longest *ordering.OfflineLedger
 	for _, config := range configs {
 		stored, err := ordering.OpenOfflineLedger(config, service.identities[0].Genesis)
@@ -119,6 +121,9 @@ func (service *Service) loadMainBranch(configs []nodeconfig.Config) error {
 			return err
 		}
 		defer stored.Close()
+		if err := service.payloads.loadStored(ctx, config, stored.Store); err != nil {
+			return err
+		}
 		if longest == nil || stored.Height() > longest.Height() {
 			longest = stored
 		}
@@ -163,6 +168,7 @@ func (service *Service) registerHandlers(runtime *node.Runtime, isLeader bool) {
 		return httpapi.Status{Height: header.Height, Epoch: header.Epoch, Ready: true, Leader: &isLeader}
 	})
 	runtime.Endpoint.Handle(relay.ServiceName, service.routeHandler(func(branch *Branch) transport.Handler { return branch.relay.ServeConnection }))
+	runtime.Endpoint.Handle(payloadsync.Service, payloadsync.NewHandler(service.payloads.readPayloads))
 	if isLeader {
 		runtime.Endpoint.Handle(logclient.Service, service.routeHandler(func(branch *Branch) transport.Handler { return branch.clients.Serve }))
 	}
