@@ -196,6 +196,9 @@ func (socket *Socket) Read(buffer []byte) (int, error) {
 		default:
 			// A short read has emptied a stream socket (epoll(7)), except for an end of file whose event has passed.
 			socket.mayHaveInput = size == len(buffer) || socket.isHungUp.Load()
+			if xMode == "both" {
+				socket.yieldToGroup()
+			}
 			return size, nil
 		}
 	}
@@ -206,6 +209,9 @@ func (socket *Socket) Read(buffer []byte) (int, error) {
 func (socket *Socket) Write(buffer []byte) (writtenSize int, _ error) {
 	if !socket.isAttached {
 		return socket.Conn.Write(buffer)
+	}
+	if xMode != "" && socket.hasDispatcher.Load() {
+		socket.yieldToGroup()
 	}
 	for writtenSize < len(buffer) {
 		if socket.isClosed.Load() {
