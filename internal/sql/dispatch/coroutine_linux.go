@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"iter"
-	"os"
 	"time"
 )
 
@@ -21,11 +20,9 @@ type coroutine struct {
 	// socket is nil between handlers.
 	socket    *Socket
 	isOverdue bool
-	// isInGroup says that the worker has other sockets to serve, and isYielding that the handler can continue at any time.
-	isInGroup, isYielding bool
-	resume                func() (struct{}, bool)
-	suspend               func(struct{}) bool
-	stop                  func()
+	resume    func() (struct{}, bool)
+	suspend   func(struct{}) bool
+	stop      func()
 }
 
 func newCoroutine() *coroutine {
@@ -46,9 +43,6 @@ func (running *coroutine) runUntilParked(startTime time.Time) (isParked bool) {
 		running.resume()
 		socket := running.socket
 		if socket == nil {
-			return false
-		}
-		if running.isYielding {
 			return false
 		}
 		socket.parked, socket.parkTime = running, startTime
@@ -77,16 +71,5 @@ func (socket *Socket) Unpark() {
 		socket.inlineParker.Unpark()
 	} else if socket.parkState.Swap(parkPermitted) == parkSuspended {
 		socket.dispatcher.queueSocket(socket)
-	}
-}
-
-var xMode = os.Getenv("XMODE")
-
-// yieldToGroup lets the other handlers of the group reach the same step, so that they all run it with its code in the CPU's caches.
-func (socket *Socket) yieldToGroup() {
-	if running := socket.running; running.isInGroup {
-		running.isYielding = true
-		running.suspend(struct{}{})
-		running.isYielding = false
 	}
 }

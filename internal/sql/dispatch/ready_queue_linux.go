@@ -10,9 +10,8 @@ import (
 // readyQueue holds the sockets that have input. One with priority passes the others, except those that arrived over
 // priority.MaxQueueDelay before it. So each request is served or refused in bounded time.
 type readyQueue struct {
-	prioritized, ordinary, group socketQueue
-	isGroupClosed                bool
-	detector                     priority.OverloadDetector
+	prioritized, ordinary socketQueue
+	detector              priority.OverloadDetector
 }
 
 type readySocket struct {
@@ -41,7 +40,7 @@ func (queue *socketQueue) takeFirst() (first readySocket) {
 }
 
 func (queue *readyQueue) countSockets() int {
-	return queue.prioritized.countSockets() + queue.ordinary.countSockets() + queue.group.countSockets()
+	return queue.prioritized.countSockets() + queue.ordinary.countSockets()
 }
 
 func (queue *readyQueue) addSocket(socket *Socket, now time.Time) {
@@ -54,11 +53,6 @@ func (queue *readyQueue) addSocket(socket *Socket, now time.Time) {
 
 // takeSocket requires a socket in the queue.
 func (queue *readyQueue) takeSocket(now time.Time) (_ *Socket, isOverdue bool) {
-	if count := queue.group.countSockets(); count > 0 && (queue.isGroupClosed || count >= 16 || count == queue.countSockets()) {
-		queue.isGroupClosed = true
-		return queue.group.takeFirst().socket, false
-	}
-	queue.isGroupClosed = false
 	prioritized, ordinary := &queue.prioritized, &queue.ordinary
 	if ordinary.countSockets() == 0 || prioritized.countSockets() > 0 && prioritized.getFirstTime().Sub(ordinary.getFirstTime()) <= priority.MaxQueueDelay {
 		return prioritized.takeFirst().socket, false

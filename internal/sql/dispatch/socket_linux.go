@@ -196,9 +196,6 @@ func (socket *Socket) Read(buffer []byte) (int, error) {
 		default:
 			// A short read has emptied a stream socket (epoll(7)), except for an end of file whose event has passed.
 			socket.mayHaveInput = size == len(buffer) || socket.isHungUp.Load()
-			if xMode == "both" {
-				socket.yieldToGroup()
-			}
 			return size, nil
 		}
 	}
@@ -209,9 +206,6 @@ func (socket *Socket) Read(buffer []byte) (int, error) {
 func (socket *Socket) Write(buffer []byte) (writtenSize int, _ error) {
 	if !socket.isAttached {
 		return socket.Conn.Write(buffer)
-	}
-	if xMode != "" && socket.hasDispatcher.Load() {
-		socket.yieldToGroup()
 	}
 	for writtenSize < len(buffer) {
 		if socket.isClosed.Load() {

@@ -100,14 +100,10 @@ func (dispatcher *Dispatcher) runReadySockets(current *worker) {
 			running = dispatcher.takeIdleCoroutine()
 			running.socket, running.isOverdue = socket, isOverdue
 		}
-		running.isInGroup = dispatcher.ready.countSockets() > 0 && dispatcher.pollInterval.Load() != 0
 		dispatcher.unlockAndWakeSuccessor(current)
 		isParked := running.runUntilParked(now)
 		dispatcher.mutex.Lock()
-		if !isParked && running.isYielding {
-			socket.parked = running
-			dispatcher.ready.group.sockets = append(dispatcher.ready.group.sockets, readySocket{socket, now})
-		} else if !isParked {
+		if !isParked {
 			dispatcher.idleCoroutines = append(dispatcher.idleCoroutines, running)
 		}
 	}
