@@ -12,7 +12,10 @@ import (
 )
 
 // MaxExpectedWait is the longest expected wait for a row that a node accepts. It refuses further transactions at once.
-const MaxExpectedWait = 2 * time.Second
+const MaxExpectedWait = WaitTimeout / 2
+
+// holdSampleCount is about the number of holders that the expected wait depends on, so that one slow commit refuses nobody.
+const holdSampleCount = 16
 
 var errQueueFull = errors.New("the lock's queue is full")
 
@@ -29,6 +32,7 @@ type lockQueue struct {
 	locks []*rowLock
 	// holdDuration is a moving average of the time from acquisition to release, which includes the wait for a lease.
 	holdDuration time.Duration
+	holderCount  int
 }
 
 // rowLock is held or waits. The table's mutex protects the times and released.
@@ -231,7 +235,8 @@ func (locks *lockTable) expireLeasedLocks(held []*rowLock) {
 // wakeWaiters requires the table's mutex. Further calls for one lock do nothing.
 func (queue *lockQueue) wakeWaiters(lock *rowLock) {
 	if !lock.acquisitionTime.IsZero() {
-		queue.holdDuration += (time.Since(lock.acquisitionTime) - queue.holdDuration) / 2
+		queue.holderCount++
+		queue.holdDuration += (time.Since(lock.acquisitionTime) - queue.holdDuration) / time.Duration(min(queue.holderCount+1, holdSampleCount))
 	}
 	if lock.released != nil {
 		close(lock.released)
