@@ -71,6 +71,8 @@ type queues struct {
 	// throttleEnds holds the end of each party's last throttling.
 	throttleEnds map[proof.PartyID]time.Time
 	refusals     refusals
+	// longSlotTime is when the next long slot period may start.
+	longSlotTime time.Time
 }
 
 func newQueues() *queues {

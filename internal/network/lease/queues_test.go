@@ -169,12 +169,36 @@ func TestSlotPeriodFollowsExposuresWithinBounds(t *testing.T) {
 		requestID          uint64
 		exposure, expected time.Duration
 	}{
-		{10, time.Hour, MaxSlotPeriod},
+		{10, time.Hour, defaultSlotPeriod},
+		{10, 140 * time.Millisecond, maxOrdinarySlotPeriod},
 		{20, 30 * time.Millisecond, 84 * time.Millisecond},
 		{10, 45 * time.Millisecond, 64 * time.Millisecond},
 	} {
 		fixture.sendMessage(message{kind: kindExposure, requestID: step.requestID, duration: step.exposure})
 		require.Equal(t, step.expected, fixture.computeSlotPeriod(fixture.now))
+	}
+}
+
+func TestLongSlotPeriodsTakeAtMostHalfOfTheTime(t *testing.T) {
+	for exposure, expectedPeriod := range map[time.Duration]time.Duration{
+		100 * time.Millisecond: 125 * time.Millisecond, 205 * time.Millisecond: 230 * time.Millisecond, MaxExposure: MaxSlotPeriod, time.Hour: 0,
+	} {
+		fixture := newQueueFixture()
+		fixture.sendMessage(message{kind: kindExposure, requestID: 10, duration: exposure})
+		fixture.sendMessage(message{kind: kindExposure, requestID: 20, duration: 30 * time.Millisecond})
+		start, longStart, ordinaryPeriod := fixture.now, fixture.now, fixture.computeSlotPeriod(fixture.now)
+		var actualPeriod time.Duration
+		for now := start; now.Sub(start) < exposureLifetime; {
+			period := fixture.selectSlotPeriod(now)
+			if period != ordinaryPeriod {
+				require.Less(t, now.Sub(start), longExposureLifetime)
+				require.GreaterOrEqual(t, now.Sub(longStart), 2*actualPeriod)
+				require.LessOrEqual(t, now.Sub(longStart), MaxLongSlotInterval)
+				longStart, actualPeriod = now, period
+			}
+			now = now.Add(period)
+		}
+		require.Equal(t, expectedPeriod, actualPeriod, exposure)
 	}
 }
 

@@ -11,13 +11,23 @@ import (
 )
 
 const (
-	// MaxSlotPeriod bounds the delay of a write, whatever the nodes report.
-	MaxSlotPeriod = 150 * time.Millisecond
+	maxOrdinarySlotPeriod = 150 * time.Millisecond
+	// MaxSlotPeriod bounds the delay of a write, whatever the nodes report. A long period, for the readers that fit
+	// into no ordinary one, is followed by ordinary ones for at least as long.
+	MaxSlotPeriod = 300 * time.Millisecond
+	// MaxExposure is the longest exposure for which the leader grants a period.
+	MaxExposure = MaxSlotPeriod - minReadWindow
+	// MaxLongSlotInterval bounds the time between the starts of two long periods that readers need.
+	MaxLongSlotInterval = 2*MaxSlotPeriod + maxOrdinarySlotPeriod
+	// longExposureLifetime ends the long periods after the last report that needs them.
+	longExposureLifetime = 3 * time.Second
 	// defaultSlotPeriod applies until a node has reported an exposure within exposureLifetime.
 	defaultSlotPeriod = 60 * time.Millisecond
 	exposureLifetime  = time.Minute
 	// The period is the readers' exposure plus the window in which they may start: minReadWindow and a third of the exposure.
-	minReadWindow = 4 * time.Millisecond
+	// The readers of a long period have all been waiting for it, so theirs is longReadWindow.
+	minReadWindow  = 4 * time.Millisecond
+	longReadWindow = 25 * time.Millisecond
 	// slotIdleTimeout ends the slots, and their messages, after the last held submission.
 	slotIdleTimeout = 3 * time.Second
 	// slotOrderTimeout bounds the wait for a slot's submissions to appear in a batch.
@@ -77,7 +87,7 @@ func (s *Server) runSlots(ctx context.Context) {
 // announceSlot tells all nodes that a slot has ended at height, and returns the time until the next.
 func (s *Server) announceSlot(height proof.Height) (period time.Duration) {
 	s.updateQueues(func(now time.Time) {
-		period = s.queues.computeSlotPeriod(now)
+		period = s.queues.selectSlotPeriod(now)
 		announcement := &message{kind: kindSlot, height: height, duration: period}
 		for listener := range s.queues.sessions {
 			listener.send(announcement)
@@ -86,11 +96,26 @@ func (s *Server) announceSlot(height proof.Height) (period time.Duration) {
 	return period
 }
 
-// computeSlotPeriod serves the slowest party, unless that needs more than twice the median party's time.
+// selectSlotPeriod returns the period that starts at now.
+func (q *queues) selectSlotPeriod(now time.Time) time.Duration {
+	ordinaryPeriod, longPeriod := q.computeSlotPeriod(now), time.Duration(0)
+	for reporter := range q.sessions {
+		if exposure := reporter.exposure; now.Sub(reporter.exposureTime) < longExposureLifetime && exposure+minReadWindow > ordinaryPeriod && exposure <= MaxExposure {
+			longPeriod = max(longPeriod, min(exposure+longReadWindow, MaxSlotPeriod))
+		}
+	}
+	if longPeriod == 0 || now.Before(q.longSlotTime) {
+		return ordinaryPeriod
+	}
+	q.longSlotTime = now.Add(2 * longPeriod)
+	return longPeriod
+}
+
+// computeSlotPeriod returns the ordinary period. It serves the slowest party, unless that needs more than twice the median party's time.
 func (q *queues) computeSlotPeriod(now time.Time) time.Duration {
 	exposuresByParty := map[proof.PartyID]time.Duration{}
 	for reporter := range q.sessions {
-		if now.Sub(reporter.exposureTime) < exposureLifetime {
+		if now.Sub(reporter.exposureTime) < exposureLifetime && reporter.exposure+minReadWindow <= maxOrdinarySlotPeriod {
 			exposuresByParty[reporter.party] = max(exposuresByParty[reporter.party], reporter.exposure)
 		}
 	}
@@ -99,7 +124,7 @@ func (q *queues) computeSlotPeriod(now time.Time) time.Duration {
 		return defaultSlotPeriod
 	}
 	exposure := min(exposures[len(exposures)-1], 2*exposures[(len(exposures)-1)/2])
-	return min(exposure+exposure/3+minReadWindow, MaxSlotPeriod)
+	return min(exposure+exposure/3+minReadWindow, maxOrdinarySlotPeriod)
 }
 
 // orderHeldSubmissions reports whether there were any. It returns once they are in the ledger.

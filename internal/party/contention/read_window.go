@@ -51,16 +51,31 @@ func (window *readWindow) isOpen(height proof.Height) bool {
 	return slot == nil || slot.Height <= height && window.hasTimeAfter(slot)
 }
 
-// waitUntilOpen waits for at most one slot, and returns the height that the reader needs.
+// waitUntilOpen returns the height that the reader needs. It waits for the next slot, and if that starts too short a period, for a long one.
 func (window *readWindow) waitUntilOpen(ctx context.Context) proof.Height {
-	slot := window.findCurrentSlot()
+	slot, start := window.findCurrentSlot(), time.Now()
 	if slot == nil {
 		return 0
 	}
-	if !window.hasTimeAfter(slot) {
+	exposure := time.Duration(window.exposure.Load())
+	for isOpen := window.hasTimeAfter(slot); !isOpen; {
+		if exposure != 0 && exposure >= slot.Period {
+			window.renewReport()
+		}
+		previous := slot
 		waitForSignal(ctx, slot.Superseded, slot.Period+slotTolerance-time.Since(slot.EndTime))
+		slot = window.leader.GetLastSlot()
+		// The leader may need a round trip to learn of the exposure, and one of the previous release has no long periods.
+		isOpen = slot == previous || exposure < slot.Period || exposure > lease.MaxExposure || time.Since(start) > lease.MaxLongSlotInterval
 	}
-	return window.leader.GetLastSlot().Height
+	return slot.Height
+}
+
+// renewReport keeps the leader granting long periods.
+func (window *readWindow) renewReport() {
+	window.mutex.Lock()
+	defer window.mutex.Unlock()
+	window.reportExposure()
 }
 
 func (window *readWindow) recordExposure(sample time.Duration) {
@@ -68,6 +83,11 @@ func (window *readWindow) recordExposure(sample time.Duration) {
 	defer window.mutex.Unlock()
 	window.samples[window.sampleCount%exposureSampleCount] = sample
 	window.sampleCount++
+	window.reportExposure()
+}
+
+// reportExposure needs the mutex and a sample.
+func (window *readWindow) reportExposure() {
 	if time.Since(window.reportTime) < exposureReportInterval {
 		return
 	}

@@ -39,8 +39,10 @@ func (leader *fakeLeader) GetLastSlot() *lease.Slot { return leader.slot.Load() 
 
 func (*fakeLeader) ReportExposure(time.Duration) {}
 
-func (leader *fakeLeader) endSlot() {
-	if previous := leader.slot.Swap(&lease.Slot{EndTime: time.Now(), Period: 50 * time.Millisecond, Superseded: make(chan struct{})}); previous != nil {
+func (leader *fakeLeader) endSlot() { leader.startPeriod(50 * time.Millisecond) }
+
+func (leader *fakeLeader) startPeriod(period time.Duration) {
+	if previous := leader.slot.Swap(&lease.Slot{EndTime: time.Now(), Period: period, Superseded: make(chan struct{})}); previous != nil {
 		close(previous.Superseded)
 	}
 }
@@ -145,6 +147,31 @@ func TestReadersCommitBetweenWriteSlots(t *testing.T) {
 		f.hot.removeExpired(time.Now())
 		require.False(t, f.startCommit(f.NewTicket(), price))
 	})
+}
+
+func TestDistantReaderWaitsForALongPeriod(t *testing.T) {
+	const ordinaryPeriod, longPeriod = 50 * time.Millisecond, 230 * time.Millisecond
+	for name, test := range map[string]struct{ exposure, longPeriodStart, expectedWait time.Duration }{
+		"granted":                     {205 * time.Millisecond, 4 * ordinaryPeriod, 4 * ordinaryPeriod},
+		"leader without long periods": {205 * time.Millisecond, time.Hour, lease.MaxLongSlotInterval + ordinaryPeriod},
+		"too distant":                 {lease.MaxExposure + 1, time.Hour, ordinaryPeriod},
+	} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			price := f.listRows(priceColumn, 1)
+			f.markRows(conflict{}, price)
+			f.window.recordExposure(test.exposure)
+			f.leader.endSlot()
+			for start := ordinaryPeriod; start <= test.expectedWait; start += ordinaryPeriod {
+				period := ordinaryPeriod
+				if start == test.longPeriodStart {
+					period = longPeriod
+				}
+				time.AfterFunc(start, func() { f.leader.startPeriod(period) })
+			}
+			_, waited := f.readRows(price)
+			require.Equal(t, test.expectedWait, waited, name)
+		})
+	}
 }
 
 func TestHistoryDecidesWhetherAPlainReadTakesLeases(t *testing.T) {

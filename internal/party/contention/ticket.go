@@ -189,6 +189,7 @@ func (ticket *Ticket) WaitForReads(ctx context.Context) error {
 	if slices.ContainsFunc(reads, func(read trackedRead) bool { return read.needsWindow }) {
 		height = max(height, scheduler.window.waitUntilOpen(ctx))
 		ticket.windowTime = time.Now()
+		deadline = ticket.windowTime.Add(handoverTimeout)
 	}
 	if height != 0 {
 		waitContext, cancel := context.WithDeadline(ctx, deadline)
