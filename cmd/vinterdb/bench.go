@@ -48,6 +48,7 @@ func newBenchCommand() *cobra.Command {
 	flags.IntSliceVar(&options.Rates, "rate", nil, "open loop: write transactions per second, one value per step (default closed loop)")
 	flags.DurationVar(&options.StepDuration, "duration", options.StepDuration, "duration of each step")
 	flags.DurationVar(&options.Warmup, "warmup", options.Warmup, "unmeasured time before the first step, at its rate")
+	flags.BoolVar(&options.Throttles, "throttle", false, "open loop: while the party sheds, refuse the excess in the client, as the Go client does")
 	flags.BoolVar(&options.RetryRefusals, "retry-refusals", false, "open loop: retry after error 1637, instead of counting the operation as refused")
 	flags.DurationVar(&options.Timeout, "timeout", options.Timeout, "limit for each reply, and for retrying one transaction")
 	flags.BoolVar(&options.UseTextProtocol, "text-protocol", false, "send statements as text instead of preparing them")

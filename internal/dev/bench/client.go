@@ -37,7 +37,7 @@ type client struct {
 	warehouse int64
 
 	conn *sqlclient.Conn
-	// throttle is shared by the party's clients. It applies only without dropsRefusals, which ends an operation at error 1637.
+	// throttle is shared by the party's clients. dropsRefusals ends an operation at error 1637.
 	throttle         *sqlclient.Throttle
 	dropsRefusals    bool
 	isInTransaction  bool
@@ -128,12 +128,12 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 	schedule := c.benchmark.schedule
 	result := operationResult{kind: kind, partyIndex: c.partyIndex, intendedStart: intendedStart}
 	var w write
-	needsDraw := true
+	needsDraw, isThrottled := true, !c.dropsRefusals || c.benchmark.options.Throttles
 	backoff := time.Millisecond
 	c.isOutcomeUnknown = false
 	for !result.isRefused && !c.isOutcomeUnknown && schedule.getElapsed()-intendedStart < c.benchmark.options.Timeout && ctx.Err() == nil {
 		err := c.connect(ctx)
-		if err == nil && !c.dropsRefusals {
+		if err == nil && isThrottled {
 			err = c.throttle.AdmitAttempt()
 		}
 		isSent := err == nil
@@ -148,7 +148,7 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 			}
 			err = c.attemptWrite(w)
 		}
-		if isSent && !c.dropsRefusals {
+		if isSent && isThrottled {
 			c.throttle.RecordResult(err)
 		}
 		result.isSuccessful = err == nil

@@ -55,6 +55,8 @@ type Options struct {
 	UseTextProtocol bool
 	// RetryRefusals makes an open loop retry after error 1637, as a closed loop does. The offered load then exceeds the rate.
 	RetryRefusals bool
+	// Throttles makes an open loop without RetryRefusals refuse its excess itself, as the Go client does.
+	Throttles bool
 
 	// ReceiptSampleSize bounds the receipts that are kept for cryptographic verification.
 	ReceiptSampleSize int

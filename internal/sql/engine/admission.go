@@ -57,7 +57,7 @@ func (execution *execution) recordLength(cached *statement) {
 
 // abandonTransaction undoes what the hints of statement have done.
 func (session *Session) abandonTransaction(statement *parse.Statement) {
-	if isRowWrite(statement.Tree) {
+	if isRowWrite(statement.Tree) || session.idempotency.endsWithTransaction {
 		session.idempotency = idempotencyState{}
 	}
 	if session.isExplicit {
