@@ -2,18 +2,20 @@ package replay
 
 import (
 	"bytes"
+	"hash/maphash"
 	"slices"
 
-	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const (
 	defaultMaxPrefixRowBytes = 8 << 20
-	bytesPerCachedRow        = 128
-	// maxCachedPrefixes applies to one table. It bounds the cost that the cache adds to a write, which is not metered.
-	maxCachedPrefixes = 4
+	bytesPerCachedValue      = 64
+	// spareBytesPerValue lets a few small rows be added in place.
+	spareBytesPerValue = 160
+	// maxCachedPrefixes applies to one table. With maxBytesPerValue it bounds the cost that the cache adds to a write, which is not metered.
+	maxCachedPrefixes, maxBytesPerValue = 4, 128 << 10
 )
 
 // prefixRowCache has the committed rows of the prefix values that subqueries have read, and follows their changes. Scanning
@@ -22,66 +24,73 @@ type prefixRowCache struct {
 	tables map[table.ID][]cachedPrefix
 	// addedBytes bounds the size of tables.
 	addedBytes, maxBytes int
+	scanned              packedRows
 }
 
 // cachedPrefix maps values of an index prefix to all their rows, in the order of the index.
 type cachedPrefix struct {
 	indexPrefix
-	rows map[string]*[]*cachedRow
+	seed maphash.Seed
+	// rowsByHash forgets a value when another one has its hash.
+	rowsByHash map[uint64]packedRows
 }
 
-type cachedRow struct {
-	entry, key, data []byte
+// findRows returns nil unless value is cached.
+func (cached *cachedPrefix) findRows(value []byte) (_ packedRows, hash uint64) {
+	hash = maphash.Bytes(cached.seed, value)
+	if rows := cached.rowsByHash[hash]; rows != nil && bytes.Equal(rows.getValue(), value) {
+		return rows, hash
+	}
+	return nil, hash
 }
-
-// newCachedRow copies entry, which ends with a primary key of keyLength bytes, and data.
-func newCachedRow(entry []byte, keyLength int, data []byte) *cachedRow {
-	copied := slices.Concat(entry, data)
-	return &cachedRow{copied[:len(entry)], copied[len(entry)-keyLength : len(entry)], copied[len(entry):]}
-}
-
-func (row *cachedRow) countBytes() int { return bytesPerCachedRow + len(row.entry) + len(row.data) }
 
 // canCachePrefixRows is false during a change of the catalog and during a job, which empty the cache.
 func (executor *executor) canCachePrefixRows() bool {
 	return !executor.isSpeculative() && executor.catalog == executor.committedCatalog && !executor.catalog.HasJobs()
 }
 
-// visitCachedRows is visitPrefixRows, with the same work.
+// visitCachedRows is visitPrefixRows, with the same work. The rows are valid until the staged changes are committed.
 func (executor *executor) visitCachedRows(prefix indexPrefix, value []byte, visit func(state.Row) bool) error {
 	cached := executor.prefixRows.findOrAddPrefix(prefix, executor.canCachePrefixRows())
 	if cached == nil {
 		return executor.visitPrefixRows(prefix, value, visit)
 	}
-	rows := cached.rows[string(value)]
+	rows, hash := cached.findRows(value)
 	if rows == nil {
-		return executor.fillPrefixRows(cached, value, visit)
+		return executor.fillPrefixRows(cached, value, hash, visit)
 	}
 	err := executor.chargeWork(workPerScan)
-	for i := 0; i < len(*rows) && err == nil; i++ {
-		row := (*rows)[i]
+	for start, end := rows.getStart(), rows.getEnd(); start < end && err == nil; {
+		row := rows.readRow(start)
 		if err = executor.chargeWork(workPerLookup + len(row.data)); err == nil && !visit(state.Row{Key: row.key, Data: row.data}) {
 			break
 		}
+		start = row.end
 	}
 	return err
 }
 
 // fillPrefixRows scans value, and caches its rows if that reaches all of them. The state has a faster test for an absent unique key.
-func (executor *executor) fillPrefixRows(cached *cachedPrefix, value []byte, visit func(state.Row) bool) error {
-	var rows []*cachedRow
-	isComplete, byteCount := true, bytesPerCachedRow+len(value)
+func (executor *executor) fillPrefixRows(cached *cachedPrefix, value []byte, hash uint64, visit func(state.Row) bool) error {
+	cache := &executor.prefixRows
+	cache.scanned = newPackedRows(cache.scanned, value)
+	needsMore, fits, rowCount := true, true, 0
 	err := executor.visitPrefixEntries(cached.indexPrefix, value, func(row state.Row, entry []byte) bool {
-		rows = append(rows, newCachedRow(entry, len(row.Key), row.Data))
-		isComplete, byteCount = visit(row), byteCount+rows[len(rows)-1].countBytes()
-		return isComplete
+		if fits = fits && cache.scanned.getEnd()+len(entry)+len(row.Data) <= maxBytesPerValue; fits {
+			cache.scanned = cache.scanned.putRow(entry, len(row.Key), row.Data)
+		}
+		needsMore, rowCount = visit(row), rowCount+1
+		return needsMore
 	})
+	isComplete := needsMore
 	if cached.index.Unique && cached.columnCount == len(cached.index.Columns) {
-		isComplete = len(rows) == 1
+		isComplete = rowCount == 1
 	}
-	if err == nil && isComplete {
-		cached.rows[string(value)] = &rows
-		executor.prefixRows.addBytes(byteCount)
+	if err == nil && isComplete && fits {
+		rows := make(packedRows, cache.scanned.getEnd()+spareBytesPerValue)
+		copy(rows, cache.scanned[:cache.scanned.getEnd()])
+		cached.rowsByHash[hash] = rows
+		cache.addBytes(bytesPerCachedValue + len(rows))
 	}
 	return err
 }
@@ -100,7 +109,7 @@ func (cache *prefixRowCache) findOrAddPrefix(prefix indexPrefix, isCacheable boo
 	case cache.tables == nil:
 		cache.tables = map[table.ID][]cachedPrefix{}
 	}
-	cache.tables[prefix.schema.ID] = append(prefixes, cachedPrefix{prefix, map[string]*[]*cachedRow{}})
+	cache.tables[prefix.schema.ID] = append(prefixes, cachedPrefix{prefix, maphash.MakeSeed(), map[uint64]packedRows{}})
 	return &cache.tables[prefix.schema.ID][len(prefixes)]
 }
 
@@ -131,20 +140,17 @@ func (cache *prefixRowCache) applyChange(change *rowChange, list *entryList) {
 // putRow sets the row of entry, or removes it if data is nil, and returns the size of what it adds.
 func (cached *cachedPrefix) putRow(entry []byte, keyLength int, data []byte) (byteCount int) {
 	value, _, _ := table.SplitKey(entry, cached.columnCount) // The entry is valid.
-	rows := cached.rows[string(value)]
-	if rows == nil {
+	rows, hash := cached.findRows(value)
+	switch {
+	case rows == nil:
 		return 0
-	} else if len(*rows) > policy.MaxSubqueryRows {
-		delete(cached.rows, string(value))
-		return 0
-	}
-	position, isFound := slices.BinarySearchFunc(*rows, entry, func(row *cachedRow, entry []byte) int { return bytes.Compare(row.entry, entry) })
-	if isFound {
-		*rows = slices.Delete(*rows, position, position+1)
-	}
-	if data == nil {
+	case rows.getEnd()+len(entry)+len(data) > maxBytesPerValue:
+		delete(cached.rowsByHash, hash)
 		return 0
 	}
-	*rows = slices.Insert(*rows, position, newCachedRow(entry, keyLength, data))
-	return (*rows)[position].countBytes()
+	changed := rows.putRow(entry, keyLength, data)
+	if len(changed) != len(rows) {
+		cached.rowsByHash[hash] = changed
+	}
+	return len(changed) - len(rows)
 }

@@ -110,20 +110,21 @@ func (cursor *prefixCursor) readRow() (row state.Row, isFound bool, err error) {
 	timer, skippedCount := cursor.executor.store.StartStallTimer(), 0
 	defer cursor.executor.reportStall(timer)
 	passed := indexGap{cursor.schema.ID, cursor.unread.Index, cursor.unread.Lower, cursor.unread.Upper}
-	previousKey := cursor.lastKey
+	previousKey, hasRemovedEntries := cursor.lastKey, false
 	for !isFound && err == nil && (cursor.iterator != nil || bytes.Compare(cursor.unread.Lower, cursor.unread.Upper) < 0) {
 		switch {
 		case cursor.iterator == nil:
 			skippedCount += cursor.openIterator()
 		case cursor.iterator.Next():
 			row, isFound, cursor.lastKey = cursor.iterator.Row(), true, cursor.iterator.Key()
-			passed.upper = cursor.lastKey
+			passed.upper, hasRemovedEntries = cursor.lastKey, hasRemovedEntries || cursor.iterator.HasPassedRemovedEntry()
 		default:
-			err = cursor.iterator.Err()
+			err, hasRemovedEntries = cursor.iterator.Err(), hasRemovedEntries || cursor.iterator.HasPassedRemovedEntry()
 			cursor.closeIterator()
 		}
 	}
-	if err == nil && cursor.gaps != nil && (skippedCount > 1 || time.Since(timer.StartTime) >= cursor.gaps.minScanTime) {
+	// Without removed entries the scheduler or the disk made the scan slow, and a gap would only slow the index's writes down.
+	if err == nil && cursor.gaps != nil && (skippedCount > 1 || hasRemovedEntries && time.Since(timer.StartTime) >= cursor.gaps.minScanTime) {
 		if previousKey != nil {
 			passed.lower = computeSuccessor(previousKey)
 		}

@@ -28,8 +28,9 @@ type entryIterator struct {
 	// skipped is the span of which the sources have selected only the changes, or nil.
 	skipped *emptySpan
 	// firstRemovedKey starts the removed entries since the last item, and removedCost is the work that they have taken.
-	firstRemovedKey []byte
-	removedCost     int
+	firstRemovedKey       []byte
+	removedCost           int
+	hasPassedRemovedEntry bool
 }
 
 // open starts a scan at height, at which the table has versionCount versions. With both 0, it includes all removed entries.
@@ -76,8 +77,10 @@ func (entries *entryIterator) next() bool {
 			}
 			entries.removedCost = 0
 			return item != nil
-		case entries.spanCache != nil:
-			entries.passRemovedEntry(item.Key)
+		default:
+			if entries.hasPassedRemovedEntry = true; entries.spanCache != nil {
+				entries.passRemovedEntry(item.Key)
+			}
 		}
 	}
 }

@@ -200,6 +200,9 @@ func (iterator *Iterator) GetKeyAndData() (primaryKey, data []byte) {
 // Version returns the current row's version.
 func (iterator *Iterator) Version() Version { return iterator.reader.version }
 
+// HasPassedRemovedEntry reports whether the scan has had to skip an index entry that was removed.
+func (iterator *Iterator) HasPassedRemovedEntry() bool { return iterator.entries.hasPassedRemovedEntry }
+
 // Err returns the error that made Next return false, also after Close.
 func (iterator *Iterator) Err() error { return iterator.entries.err }
 
