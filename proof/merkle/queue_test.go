@@ -67,3 +67,10 @@ func BenchmarkQueue(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkNewTree(b *testing.B) {
+	leaves := make([]merkle.Hash, 250)
+	for b.Loop() {
+		merkle.NewTree(leaves)
+	}
+}

@@ -26,10 +26,18 @@ type Tree struct {
 
 // NewTree builds the tree over leafHashes, which it copies.
 func NewTree(leafHashes []Hash) *Tree {
-	tree := &Tree{nodes: make([]Hash, 0, 2*len(leafHashes))}
-	for _, leafHash := range leafHashes {
-		tree.Append(leafHash)
+	size := uint64(len(leafHashes))
+	tree, queue := &Tree{nodes: make([]Hash, 2*size-uint64(bits.OnesCount64(size))), size: size}, AcquireQueue()
+	for index, leafHash := range leafHashes {
+		*tree.getNode(0, uint64(index)) = leafHash
 	}
+	for level := uint8(1); size>>level > 0; level++ {
+		for index := range size >> level {
+			queue.AddChildren(tree.getNode(level, index), tree.getNode(level-1, 2*index), tree.getNode(level-1, 2*index+1))
+		}
+		queue.Flush()
+	}
+	queue.Release()
 	for end := tree.size; end > 0; end &= end - 1 {
 		root, _ := readSubtreeRoot(tree, end&(end-1), end) // ReadNode cannot fail within tree.size.
 		if end < tree.size {
@@ -60,8 +68,12 @@ func (tree *Tree) ReadNode(level uint8, index uint64) (Hash, error) {
 	if index >= tree.size>>level {
 		return Hash{}, fmt.Errorf("node level=%d index=%d is incomplete in a tree of size=%d", level, index, tree.size)
 	}
+	return *tree.getNode(level, index), nil
+}
+
+func (tree *Tree) getNode(level uint8, index uint64) *Hash {
 	lastLeaf := (index+1)<<level - 1
-	return tree.nodes[2*lastLeaf-uint64(bits.OnesCount64(lastLeaf))+uint64(level)], nil
+	return &tree.nodes[2*lastLeaf-uint64(bits.OnesCount64(lastLeaf))+uint64(level)]
 }
 
 // Root returns the root over all leaves.
@@ -127,9 +139,7 @@ func AppendCover(hashes []Hash, reader NodeReader, begin, end uint64) ([]Hash, e
 }
 
 // GetLeaf returns the hash of leaf index, which must be below Size.
-func (tree *Tree) GetLeaf(index uint64) Hash {
-	return tree.nodes[2*index-uint64(bits.OnesCount64(index))]
-}
+func (tree *Tree) GetLeaf(index uint64) Hash { return *tree.getNode(0, index) }
 
 // AppendPath appends the audit path of leaf index to path. It panics unless index is below Size.
 func (tree *Tree) AppendPath(path []Hash, index uint64) []Hash {
