@@ -159,17 +159,17 @@ func (transaction *Transaction) updateCell(write *bufferedWrite, change *policy.
 			return fmt.Errorf("column %q of table %s is assigned a sealed value of another row", schema.Columns[ordinal].Name, schema.QualifiedName())
 		}
 	}
-	if plaintextCount == 0 && !change.HasChangedColumn() {
-		return nil
-	}
 	oldCell, hasCell, err := decodeRowCell(schema, rule, write.data)
 	if err != nil {
 		return err
 	} else if !hasCell {
 		return transaction.updateMissingCell(write, change)
 	}
-	opened, err := transaction.decryptCell(&oldCell)
+	opened, isRepaired, err := transaction.decryptOrRepairCell(schema, rule, write.row, &oldCell)
 	isChanged := plaintextCount > 0
+	if !isChanged && !isRepaired && !change.HasChangedColumn() {
+		return nil
+	}
 	if err == nil && isChanged {
 		if isChanged, err = mergePlaintext(change, oldCell.LastColumn, opened.Plaintext); err != nil {
 			err = &keyring.UnreadableError{Reason: keyring.Invalid, Author: oldCell.Author}
@@ -181,7 +181,7 @@ func (transaction *Transaction) updateCell(write *bufferedWrite, change *policy.
 		return keyring.ErrWriterNotReader
 	case isUnreadable && unreadable.Reason != keyring.NotFetched && plaintextCount == len(rule.Columns), err == nil && isChanged:
 		return transaction.writeCell(write, change, &oldCell, nil)
-	case err == nil && change.HasChangedColumn():
+	case err == nil && (isRepaired || change.HasChangedColumn()):
 		return transaction.writeCell(write, change, &oldCell, &opened.Key)
 	}
 	return err

@@ -115,7 +115,8 @@ func (target *target) computeUpdate(ctx *scalar.Context, writer Writer, key []by
 		update.values[assignment.ordinal], visible[assignment.ordinal] = value, value
 	}
 	for _, assignment := range target.assignments {
-		if !writer.isSameValue(target.Schema, assignment.ordinal, before[assignment.ordinal], update.values[assignment.ordinal]) {
+		if !writer.isSameValue(target.Schema, assignment.ordinal, before[assignment.ordinal], update.values[assignment.ordinal]) ||
+			writer.Transaction.CanRepairCell(target.Schema, key, assignment.column.ID) {
 			update.changed = update.changed.With(assignment.column.ID)
 		}
 	}

@@ -156,3 +156,29 @@ func TestReplayRefusesBadSetsAndKeys(t *testing.T) {
 	m.insertRow(2, newOffer(2, "party2", "party4", 7))
 	require.Equal(t, `[7 "secret terms"]`, m.readText(m.begin(2), 2), "an unusable key must not stop the other readers")
 }
+
+func TestReaderOfAnEarlierVersionRepairsABadWrap(t *testing.T) {
+	m := newMarket(t, newOffers())
+	m.insertRow(2, newOffer(1, "party2", nil, 4150))
+	m.updateRow(2, 1, assignments{buyerColumn: "party3"})
+	honest := m.readCell(1)
+	spoil := func(buyer string) {
+		set := m.chooseSet(2, newOffer(0, "party2", buyer, 0))
+		spoiled := table.Cell{PayloadReference: honest.PayloadReference, ReaderSet: uint64(set.ID), WrappedKey: set.WrapKey(confidential.PayloadKey{1})}
+		m.RequireCommitted(m.commitWrites(2, nil, m.buildUpdate(1, assignments{buyerColumn: buyer, cellColumn: spoiled.AppendEncoding(nil)})))
+	}
+	canRepair := func(party proof.PartyID) bool {
+		return m.begin(party).CanRepairCell(m.getSchema(), m.encodeKey(1), buyerColumn)
+	}
+	require.False(t, canRepair(3))
+	spoil("party4")
+	require.False(t, canRepair(4), "it never had the key")
+	require.False(t, canRepair(3), "it is no longer a reader")
+	spoil("party3")
+	m.updateRow(4, 1, assignments{noteColumn: "another version"})
+	m.requireReaders(1, keyring.Invalid.String(), 2, 3)
+	require.True(t, canRepair(3))
+	m.updateRow(3, 1, assignments{buyerColumn: "party3"})
+	m.requireReaders(1, `[4150 "secret terms"]`, 2, 3)
+	require.Equal(t, honest.PayloadReference, m.readCell(1).PayloadReference)
+}

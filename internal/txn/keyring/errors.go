@@ -39,6 +39,8 @@ type UnreadableError struct {
 	Reason Reason
 	// Author is the party that attached the payload. For Invalid it is the party at fault, which may have only changed the readers.
 	Author proof.PartyID
+	// IsBadWrap says that the cell has no key for its payload, which may itself be valid.
+	IsBadWrap bool
 }
 
 func (err *UnreadableError) Error() string {

@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -46,7 +47,7 @@ func (keyring *Keyring) Open(ctx context.Context, cell *table.Cell) (opened Open
 	if opened.Plaintext, err = authorship.Decrypt(content, opened.Key); errors.Is(err, confidential.ErrWrongKey) {
 		return opened, keyring.newBadWrapError(ctx, cell)
 	} else if err != nil {
-		return opened, &UnreadableError{Invalid, cell.Author}
+		return opened, &UnreadableError{Reason: Invalid, Author: cell.Author}
 	}
 	return opened, nil
 }
@@ -71,22 +72,20 @@ func (keyring *Keyring) newBadWrapError(ctx context.Context, cell *table.Cell) e
 	set, err := keyring.getSet(ctx, proof.Position(cell.ReaderSet))
 	if err != nil {
 		return err
-	} else if set == publicSet {
-		return &UnreadableError{Invalid, cell.Author}
 	}
-	return &UnreadableError{Invalid, set.Creator}
+	return &UnreadableError{Reason: Invalid, Author: cmp.Or(set.Creator, cell.Author), IsBadWrap: true}
 }
 
 // unwrapKey returns the key that a stored cell holds for this party. Only a decryption shows that it is the payload's. Errors are as for Open.
 func (keyring *Keyring) unwrapKey(ctx context.Context, cell *table.Cell) (key confidential.PayloadKey, _ error) {
 	if keyring == nil {
-		return key, &UnreadableError{NotReader, cell.Author}
+		return key, &UnreadableError{Reason: NotReader, Author: cell.Author}
 	}
 	set, err := keyring.getSet(ctx, proof.Position(cell.ReaderSet))
 	if err != nil {
 		return key, err
 	} else if !set.isMember {
-		return key, &UnreadableError{NotReader, cell.Author}
+		return key, &UnreadableError{Reason: NotReader, Author: cell.Author}
 	}
 	setKey, err := keyring.getSetKey(ctx, set)
 	if err != nil {
@@ -106,9 +105,9 @@ func (keyring *Keyring) readPayload(ctx context.Context, cell *table.Cell, buffe
 	case err == nil:
 		return content, nil
 	case errors.Is(err, payload.ErrUnavailable):
-		return nil, &UnreadableError{NotFetched, cell.Author}
+		return nil, &UnreadableError{Reason: NotFetched, Author: cell.Author}
 	case errors.Is(err, payload.ErrLost):
-		return nil, &UnreadableError{Lost, cell.Author}
+		return nil, &UnreadableError{Reason: Lost, Author: cell.Author}
 	default:
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func (keyring *Keyring) ChooseSet(ctx context.Context, change *policy.ReaderChan
 	}
 	key, err := keyring.getSetKey(ctx, set)
 	if key == nil && err == nil {
-		err = &UnreadableError{Invalid, keyring.config.Party}
+		err = &UnreadableError{Reason: Invalid, Author: keyring.config.Party}
 	}
 	return SetKey{id, key}, err
 }
