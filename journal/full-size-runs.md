@@ -119,3 +119,8 @@ At b176bf6d, on new VMs: one run of `--constraints --rules` with three steps of 
   The gap had about 940,000 transactions, so the target was 10 s. They catch up at roughly 90,000 to 130,000 tx/s including the new ones, on machines that they share with their retrying clients.
 - **That run has no checks.** Afterwards the 120 workers wrote their results at once, 65 MB that do not compress. The log nodes sent over 2 GB within 5 s, and one party was stale for a moment. Its workers did not retry
   error 1290, which they now do. The window admits 16 MiB for all parties, which takes the log's links about a second to send forty times. No run has shown whether that is the cause.
+
+## Six factors in one run
+
+**Question.** The VMs differ more between runs than most changes do. What does each of these gain on the same 165 VMs: one write per frame, half the submission budget, a batch gap of 6 instead of 3,
+siblings' promises, execution before the checkpoint, and no wait for the siblings' commits after a transaction's first statement? Does TCP's congestion control cause the tail of `deliver`, and which delays are common to all parties?
