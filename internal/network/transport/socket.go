@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // maxCorkedBytes is the size at which a corked socket writes what it has collected.
@@ -23,10 +24,12 @@ type countingSocket struct {
 	writeMutex sync.Mutex
 	// corkedRecords is nil unless the socket is corked.
 	corkedRecords *[]byte
+	// congestion may be nil.
+	congestion *congestionPolicy
 }
 
 func (endpoint *Endpoint) wrapSocket(socket net.Conn) *countingSocket {
-	wrapped := &countingSocket{Conn: socket, stream: socket, endpoint: endpoint}
+	wrapped := &countingSocket{Conn: socket, stream: socket, endpoint: endpoint, congestion: newCongestionPolicy(socket)}
 	if !endpoint.isLogNode { // A log node syncs each batch, which wakes the monitor thread anyway.
 		wrapped.stream = newRawStream(socket)
 	}
@@ -84,6 +87,9 @@ func (socket *countingSocket) writeCorkedRecords() (err error) {
 }
 
 func (socket *countingSocket) writeBytes(buffer []byte) (int, error) {
+	if socket.congestion != nil {
+		socket.congestion.observeWrite(time.Now())
+	}
 	byteCount, err := socket.stream.Write(buffer)
 	socket.endpoint.sentBytes.Add(uint64(byteCount))
 	return byteCount, err
