@@ -58,6 +58,6 @@ func newLogRebuildCommand() *cobra.Command {
 		if err := ordering.RebuildDataDirectory(command.Context(), config, source, &proposal.Change, reportProgress); err != nil {
 			return err
 		}
-		return proposal.Install(command.Context(), config)
+		return proposal.Install(config)
 	})
 }

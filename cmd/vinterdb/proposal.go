@@ -27,7 +27,7 @@ func newProposalCommand() *cobra.Command {
 		newProposalCreateCommand("activate-format VERSION", "Activate a format version", cobra.ExactArgs(1), governance.BuildFormatActivation),
 		newRecoverForkCommand())
 	return newCommandGroup("proposal", "Change the membership, limits or format with a quorum of the parties",
-		create, newProposalShowCommand(), newProposalApproveCommand(), newProposalRenewCommand(),
+		create, newProposalShowCommand(), newProposalApproveCommand(),
 		newProposalSubmitCommand(), newProposalInstallCommand(), newProposalHistoryCommand())
 }
 
@@ -70,32 +70,11 @@ func setCreateAction(command *cobra.Command, createProposal func(config nodeconf
 	})
 }
 
-func addRecoveryFlags(command *cobra.Command) *governance.RecoveryOptions {
-	options := new(governance.RecoveryOptions)
-	command.Flags().DurationVar(&options.Lifetime, "valid-for", governance.DefaultRecoveryLifetime, "time within which the recovery must be approved and submitted")
-	command.Flags().StringArrayVar(&options.SupersededPaths, "supersede", nil, "membership file or approved proposal of a branch whose proposals the recovery abandons")
-	return options
-}
-
 func newRecoverForkCommand() *cobra.Command {
 	command := &cobra.Command{Use: "recover-fork DESCRIPTOR...", Short: "Continue the branch of the --config node with new log nodes", Args: cobra.MinimumNArgs(1)}
-	options := addRecoveryFlags(command)
-	command.Flags().BoolVar(&options.AllowDataLoss, "allow-data-loss", false, "continue this node's branch although another node has a longer one")
+	allowsDataLoss := command.Flags().Bool("allow-data-loss", false, "continue this node's branch although another node has a longer one")
 	return setCreateAction(command, func(config nodeconfig.Config, descriptorPaths []string) (*governance.Proposal, error) {
-		return governance.CreateRecovery(command.Context(), config, descriptorPaths, *options)
-	})
-}
-
-func newProposalRenewCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use: "renew PROPOSAL... --genesis FILE --output FILE", Short: "Extend a fork recovery's time or the branches that it supersedes, for new approvals", Args: cobra.MinimumNArgs(1),
-	}
-	output, options := addRequiredFlag(command, "output", "proposal file to create"), addRecoveryFlags(command)
-	return setOfflineAction(command, func(proposal *governance.Proposal, _ string) error {
-		if err := proposal.RenewRecovery(*options); err != nil {
-			return err
-		}
-		return governance.CreateDocument(*output, proposal)
+		return governance.CreateRecovery(command.Context(), config, descriptorPaths, *allowsDataLoss)
 	})
 }
 
@@ -160,12 +139,12 @@ func newProposalInstallCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return proposal.Install(command.Context(), config)
+		return proposal.Install(config)
 	})
 }
 
 func newProposalHistoryCommand() *cobra.Command {
-	command := &cobra.Command{Use: "history --config FILE", Short: "List the changes in the ledger; with --json, as a membership file", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "history --config FILE", Short: "List the changes in the ledger; with --json, as a membership file or for `anchor`", Args: cobra.NoArgs}
 	printReport := addReportFlag(command)
 	return setConfiguredAction(command, runningNodeUsage, func(config nodeconfig.Config, _ []string) error {
 		history, err := governance.FetchHistory(command.Context(), config)

@@ -122,7 +122,7 @@ func TestConfidentialValuesFollowAChangeOfBranch(t *testing.T) {
 	c.rebuildLog("new1", "mill-verifier", copies)
 	c.startNodes("new1")
 	c.startStaleNodes("mill-verifier")
-	c.submitProposal("mill-verifier", copies)
+	c.installAnchors(copies, "mill-verifier", firstReplica)
 	c.waitForEpoch(2, firstReplica, "mill-replica1")
 	c.execute(firstReplica, "INSERT INTO bids VALUES (2, 'farm', 'mill', 4202)")
 	c.waitForReadablePrices("mill-replica1", "4101,4202")

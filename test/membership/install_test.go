@@ -1,7 +1,6 @@
 package membership_test
 
 import (
-	"os"
 	"syscall"
 	"testing"
 
@@ -10,7 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 )
 
-func TestInstallAcceptsAFollowedRecoveryAfterLaterKeyChanges(t *testing.T) {
+func TestEmptyNodeWithAnAbandonedKeyFollowsARecoveryAfterLaterKeyChanges(t *testing.T) {
 	t.Parallel()
 	approvers := []string{"farm", "mill"}
 	running := []string{firstReplica, "farm-replica2", "farm-verifier", "mill-replica1", "mill-verifier"}
@@ -39,19 +38,16 @@ func TestInstallAcceptsAFollowedRecoveryAfterLaterKeyChanges(t *testing.T) {
 			c.stopNodes(syscall.SIGTERM, append([]string{"yard-verifier"}, running...)...)
 			c.runAsAdmin(returning, "key", "rotate")
 			c.stopNodes(syscall.SIGTERM, returning, "log1")
-			require.NoError(t, os.RemoveAll(c.loadConfig(returning).DataDirectory))
+			c.eraseDisk(returning)
 			c.startStaleNodes(running...)
-			unused := c.collectApprovals("farm-verifier", approvers, c.listRecoveryArguments("unused1")...)
 			followed := c.collectApprovals("farm-verifier", approvers, c.listRecoveryArguments("new1")...)
-			c.recoverLog("new1", "farm-verifier", followed)
+			c.recoverLog("new1", "farm-verifier", followed, "mill-verifier")
 			c.waitForEpoch(2, running...)
 			changeKeys(c)
 			c.waitForEpoch(2, running...)
 			c.insertEvent(firstReplica, 2, running...)
 
-			arguments := []string{"proposal", "install", "--config", c.getConfigPath(returning)}
-			c.requireRefusal("follows the recovery", append(arguments, unused...)...)
-			c.run(append(arguments, followed...)...)
+			c.installAnchors(followed, returning)
 			c.startProcesses(returning)
 			c.waitForEpoch(2, returning)
 			c.insertEvent(returning, 3, running...)
@@ -59,36 +55,22 @@ func TestInstallAcceptsAFollowedRecoveryAfterLaterKeyChanges(t *testing.T) {
 	}
 }
 
-func TestInstallRefusesARecoveryThatOnlyItsLogNodeFollows(t *testing.T) {
+func TestEmptyNodesFollowARecoveryWithoutAnOperator(t *testing.T) {
 	t.Parallel()
 	parties := []string{"farm", "mill"}
 	c := foundConsortium(t, parties, []string{"log1"})
 	c.insertEvent(firstReplica, 1, "farm-verifier")
 	copies := c.collectApprovals("farm-verifier", parties, c.listRecoveryArguments("new1")...)
-	c.stopNodes(syscall.SIGTERM, "farm-verifier", "mill-replica1")
-	c.rebuildLog("new1", "farm-verifier", copies)
-	c.startNodes("new1")
-	c.requireRefusal("follows the recovery", append([]string{"proposal", "install", "--config", c.getConfigPath("mill-replica1")}, copies...)...)
-}
+	c.stopNodes(syscall.SIGTERM, "mill-replica1", "log1")
+	c.eraseMachine("mill-replica1")
+	c.recoverLog("new1", "farm-verifier", copies, "mill-verifier")
+	c.waitForEpoch(2, "farm-verifier", firstReplica)
+	c.startNodes("mill-replica1")
+	c.requireHealthy(c.insertEvent("mill-replica1", 2).Height - 1)
 
-func TestInstallRefusesAKeyThatWasRetiredAfterTheRecovery(t *testing.T) {
-	t.Parallel()
-	const name = "mill-replica1"
-	parties := []string{"farm", "mill"}
-	peers := []string{firstReplica, "farm-replica2", "farm-verifier", "mill-verifier"}
-	c := foundConsortium(t, parties, []string{"log1"})
-	c.insertEvent(firstReplica, 1, "farm-verifier")
-	config := c.loadConfig(name)
-	originalKey := c.readFile(config.KeyFile)
-	c.stopNodes(syscall.SIGTERM, "log1")
-	copies := c.collectApprovals("farm-verifier", parties, c.listRecoveryArguments("new1")...)
-	c.recoverLog("new1", "farm-verifier", copies)
-	c.waitForEpoch(2, append(peers, name)...)
-	c.runAsAdmin(name, "key", "rotate")
-	c.insertEvent(firstReplica, 2, peers...)
-	c.stopNodes(syscall.SIGTERM, name)
-	require.NoError(t, os.RemoveAll(config.DataDirectory))
-	require.NoError(t, os.RemoveAll(config.GetMembershipPath()))
-	c.writeFile(config.KeyFile, originalKey)
-	c.requireRefusal("follows the recovery", append([]string{"proposal", "install", "--config", c.getConfigPath(name)}, copies...)...)
+	c.stopNodes(syscall.SIGKILL, firstReplica, "farm-replica2", "farm-verifier", "mill-replica1", "mill-verifier")
+	c.eraseDisk("mill-replica1")
+	c.startNodes("mill-replica1")
+	c.insertEvent("mill-replica1", 3)
+	c.requireCurrentEvents("1,2,3", "mill-replica1")
 }

@@ -245,8 +245,10 @@ func TestRebuildLogFromPartyLedger(t *testing.T) {
 		c.run(append(rebuildArguments, c.getConfigPath(name))...)
 	}
 	c.startNodes(newNames...)
-	height := c.submitProposal("mill-verifier", copies)
+	c.installAnchors(copies, "mill-verifier", firstReplica)
 	c.startNodes(firstReplica)
+	c.waitForEpoch(2, "farm-replica2", "farm-verifier", "mill-replica1", "mill-verifier")
+	height := c.waitForStatus(firstReplica, func(httpapi.Status) bool { return true }).Height - 1
 	c.requireHealthy(height)
 	c.runAudit("verify", oldReceipt, "--expect", "committed", "--allow-attested")
 	c.runAudit("verify", c.execute("mill-replica1", "INSERT INTO events (id) SELECT id + 1 FROM events"), "--expect", "committed", "--allow-attested")

@@ -1,7 +1,6 @@
 package membership_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -10,15 +9,14 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/anchor"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
-	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/role/verifier"
 	"github.com/vinterhall/vinterdb/internal/tool/governance"
@@ -47,13 +45,72 @@ func (c *consortium) startStaleNodes(names ...string) {
 	}
 }
 
-// recoverLog rebuilds and starts one log node from the verifier source, and submits the recovery there.
-func (c *consortium) recoverLog(name, source string, copies []string) {
+func (c *consortium) listAnchorArguments(name string, arguments ...string) []string {
+	return append([]string{"anchor", "--config", c.getConfigPath(name), "--admin-key", c.getPath(name, governance.AdminKeyFileName)}, arguments...)
+}
+
+// installAnchors runs `vinterdb anchor` with arguments for each of names.
+func (c *consortium) installAnchors(arguments []string, names ...string) {
+	c.t.Helper()
+	for _, name := range names {
+		c.run(c.listAnchorArguments(name, arguments...)...)
+	}
+}
+
+// listAbandonments requires that `vinterdb anchor` refuses copies, and returns the arguments with the flags that it asks for.
+func (c *consortium) listAbandonments(name, expectedReason string, copies []string) []string {
+	c.t.Helper()
+	stderr := clustertest.RunCommand(c.t, "vinterdb", c.listAnchorArguments(name, copies...)...).Stderr
+	require.Contains(c.t, stderr, expectedReason)
+	_, flags, _ := strings.Cut(stderr, "repeat the command with ")
+	return slices.Concat(copies, strings.Fields(flags))
+}
+
+func (c *consortium) saveHistory(name string) (path string) {
+	return c.writeFile(filepath.Join(c.t.TempDir(), "history.json"), c.run("proposal", "history", "--json", "--config", c.getConfigPath(name)))
+}
+
+// recoverLog rebuilds and starts one log node from the verifier source. The parties of source and of others then choose its branch.
+func (c *consortium) recoverLog(name, source string, copies []string, others ...string) {
 	c.stopNodes(syscall.SIGTERM, source)
 	c.rebuildLog(name, source, copies)
 	c.startNodes(name)
 	c.startStaleNodes(source)
-	c.submitProposal(source, copies)
+	c.installAnchors(copies, append(others, source)...)
+}
+
+func (c *consortium) waitForBranchState(state anchor.State, names ...string) {
+	c.t.Helper()
+	for _, name := range names {
+		c.waitForStatus(name, func(status httpapi.Status) bool { return status.BranchState == string(state) })
+	}
+}
+
+// readEvents returns the IDs of the events, and whether the node labels that read stale.
+func (c *consortium) readEvents(name string) (ids string, isStale bool) {
+	c.t.Helper()
+	db := c.openDB(name)
+	clustertest.WaitUntil(c.t, func() error {
+		return db.QueryRow("SELECT COALESCE(GROUP_CONCAT(id ORDER BY id), ''), LEDGER_IS_STALE() FROM events").Scan(&ids, &isStale)
+	})
+	return ids, isStale
+}
+
+func (c *consortium) requireCurrentEvents(expected string, names ...string) {
+	c.t.Helper()
+	for _, name := range names {
+		ids, isStale := c.readEvents(name)
+		require.Equal(c.t, expected, ids, name)
+		require.False(c.t, isStale, name)
+	}
+}
+
+func (c *consortium) requireRefusedWrite(name string) {
+	c.t.Helper()
+	_, isStale := c.readEvents(name)
+	require.True(c.t, isStale, name)
+	_, err := c.openDB(name).Exec("INSERT INTO events (id) VALUES (-1)")
+	require.ErrorContains(c.t, err, "Error 1290", name)
 }
 
 func (c *consortium) waitForEpoch(epoch proof.Epoch, names ...string) {
@@ -84,16 +141,6 @@ func (c *consortium) waitForAlarm(name string, kind alarmstore.Kind) {
 	})
 }
 
-func (c *consortium) waitForPendingRecovery(name string) {
-	clustertest.WaitUntil(c.t, func() error {
-		var pending *integrity.Recovery
-		if err := apiclient.CallOwnNode(c.t.Context(), c.loadConfig(name), http.MethodGet, integrity.RecoveryPath, nil, &pending); err != nil || pending != nil {
-			return err
-		}
-		return errors.New("the recovery has not arrived")
-	})
-}
-
 func TestSecondRecoveryKeepsTheSurvivingBatchesOfTheFirst(t *testing.T) {
 	t.Parallel()
 	parties := []string{"farm", "mill"}
@@ -104,19 +151,14 @@ func TestSecondRecoveryKeepsTheSurvivingBatchesOfTheFirst(t *testing.T) {
 	first := c.collectApprovals("farm-verifier", parties, c.listRecoveryArguments("lost1")...)
 	abandoned := c.insertEvent(firstReplica, 3, "farm-verifier")
 	c.stopNodes(syscall.SIGKILL, "log1", firstReplica)
-	c.submitProposal("farm-verifier", first)
-	c.stopNodes(syscall.SIGTERM, "farm-verifier")
-	c.startStaleNodes("farm-verifier")
+	c.installAnchors(first, "farm-verifier", "mill-verifier")
 	c.startStaleNodes("mill-verifier")
-	c.waitForPendingRecovery("mill-verifier")
-	// The explicit restart keeps the automatic one from interrupting the next command.
-	c.stopNodes(syscall.SIGTERM, "mill-verifier")
-	c.startStaleNodes("mill-verifier")
+	c.waitForBranchState(anchor.AwaitingQuorum, "farm-verifier", "mill-verifier")
 
 	arguments := c.listRecoveryArguments("second1")
-	c.requireRefusal("the pending recovery keeps", slices.Concat([]string{"proposal", "create"}, arguments,
+	c.requireRefusal("anchor keeps", slices.Concat([]string{"proposal", "create"}, arguments,
 		[]string{"--config", c.getConfigPath("mill-verifier"), "--output", c.getPath("mill", "refused")})...)
-	c.recoverLog("second1", "farm-verifier", c.collectApprovals("farm-verifier", parties, arguments...))
+	c.recoverLog("second1", "farm-verifier", c.collectApprovals("farm-verifier", parties, arguments...), "mill-verifier")
 	c.waitForEpoch(2, "farm-verifier", "mill-verifier")
 	c.waitForStatus("mill-verifier", func(status httpapi.Status) bool { return status.QuorumHeight >= surviving.Height })
 	require.Equal(t, verifier.VerdictCountersigned, c.getVerdict("mill-verifier", surviving))
@@ -129,10 +171,9 @@ func TestSecondRecoveryFormsALogFromDifferentApprovals(t *testing.T) {
 	c := foundConsortium(t, parties, []string{"log1"})
 	c.insertEvent(firstReplica, 1, "farm-verifier", "mill-verifier")
 	c.stopNodes(syscall.SIGKILL, "log1")
-	c.submitProposal("farm-verifier", c.collectApprovals("farm-verifier", parties, append(c.listRecoveryArguments("lost1"), "--allow-data-loss")...))
-	c.stopNodes(syscall.SIGTERM, "farm-verifier")
-	c.startStaleNodes("farm-verifier")
-	c.waitForPendingRecovery("mill-replica1")
+	verifiers := []string{"farm-verifier", "mill-verifier", "yard-verifier"}
+	c.installAnchors(c.collectApprovals("farm-verifier", parties, append(c.listRecoveryArguments("lost1"), "--allow-data-loss")...), verifiers...)
+	c.waitForBranchState(anchor.AwaitingQuorum, "farm-verifier", "mill-replica1")
 
 	copies := c.collectApprovals("farm-verifier", parties, append(c.listRecoveryArguments(logNames...), "--allow-data-loss")...)
 	c.stopNodes(syscall.SIGTERM, "farm-verifier")
@@ -142,55 +183,9 @@ func TestSecondRecoveryFormsALogFromDifferentApprovals(t *testing.T) {
 	}
 	c.startNodes(logNames...)
 	c.startStaleNodes("farm-verifier")
-	c.requireHealthy(c.submitProposal("farm-verifier", copies))
-	c.insertEvent("mill-replica1", 2)
-}
-
-func TestRenewedRecoveryEndsASplitIntoTwoEpochs(t *testing.T) {
-	t.Parallel()
-	majority, minority := []string{"farm-verifier", firstReplica, "farm-replica2", "mill-verifier", "mill-replica1"}, []string{"yard-verifier", "yard-replica1"}
-	c := foundConsortium(t, []string{"farm", "mill", "yard"}, []string{"log1"})
-	c.insertEvent(firstReplica, 1, "farm-verifier", "yard-verifier")
-	c.stopNodes(syscall.SIGKILL, "log1")
-	c.stopNodes(syscall.SIGTERM, majority...)
-	c.recoverLog("first1", "yard-verifier", c.collectApprovals("yard-verifier", []string{"mill", "yard"}, append(c.listRecoveryArguments("first1"), "--allow-data-loss")...))
-	c.waitForEpoch(2, minority...)
-	abandoned := c.insertEvent("yard-replica1", 2)
-	historyPath := c.writeFile(c.getPath("yard", "history.json"), c.run("proposal", "history", "--json", "--config", c.getConfigPath("yard-verifier")))
-	c.stopNodes(syscall.SIGTERM, minority...)
-
-	c.startStaleNodes(majority...)
-	second := c.collectApprovals("farm-verifier", []string{"farm", "mill"}, append(c.listRecoveryArguments("second1"), "--allow-data-loss")...)
-	c.recoverLog("second1", "farm-verifier", second)
-	c.waitForEpoch(2, majority...)
-	c.startNodes(minority...)
-	c.waitForAlarm("farm-verifier", alarmstore.KindConflictingRecovery)
-	c.waitForAlarm("yard-verifier", alarmstore.KindConflictingRecovery)
-	c.insertEvent(firstReplica, 3)
-
-	renewRecovery := func(lifetime string) string {
-		path := filepath.Join(t.TempDir(), "renewed.json")
-		summary := c.run(append([]string{"proposal", "renew", "--genesis", c.getGenesisPath(), "--output", path, "--supersede", historyPath, "--valid-for", lifetime}, second...)...)
-		require.Contains(t, summary, "first1")
-		for _, party := range []string{"farm", "mill"} {
-			c.run("proposal", "approve", path, "--genesis", c.getGenesisPath(), "--admin-key", c.getPath(party, governance.AdminKeyFileName))
-		}
-		return path
-	}
-	c.requireRefusal("expired", "proposal", "submit", renewRecovery("1us"), "--config", c.getConfigPath("farm-verifier"))
-	c.submitProposal("farm-verifier", []string{renewRecovery("1h")})
-	db := c.openDB("yard-replica1")
-	clustertest.WaitUntil(t, func() error {
-		var ids string
-		if err := db.QueryRow("SELECT GROUP_CONCAT(id ORDER BY id) FROM events").Scan(&ids); err != nil || ids == "1,3" {
-			return err
-		}
-		return fmt.Errorf("expected the IDs 1,3, actual %s", ids)
-	})
-	c.waitForEpoch(2, minority...)
-	resumed := c.insertEvent("yard-replica1", 4)
-	c.waitForStatus("farm-verifier", func(status httpapi.Status) bool { return status.Parties[2].CountersignedHeight >= resumed.Height })
-	require.Equal(t, verifier.VerdictAbandoned, c.getVerdict("farm-verifier", abandoned))
+	c.installAnchors(copies, verifiers...)
+	c.waitForEpoch(2, "mill-replica1")
+	c.requireHealthy(c.insertEvent("mill-replica1", 2).Height - 1)
 }
 
 func TestRecoveryFromAShorterLedgerAbandonsReceiptsCursorsAndKeys(t *testing.T) {
@@ -218,61 +213,14 @@ func TestRecoveryFromAShorterLedgerAbandonsReceiptsCursorsAndKeys(t *testing.T) 
 	arguments := c.listRecoveryArguments("new1")
 	c.requireRefusal("--allow-data-loss", append([]string{"proposal", "create"}, append(arguments, "--config", c.getConfigPath("farm-verifier"), "--output", c.getPath("farm", "refused"))...)...)
 	copies := c.collectApprovals("farm-verifier", []string{"farm", "mill"}, append(arguments, "--allow-data-loss")...)
-	c.recoverLog("new1", "farm-verifier", copies)
-	c.waitForEpoch(2, "farm-verifier", "mill-verifier")
+	c.recoverLog("new1", "farm-verifier", copies, "mill-verifier")
+	c.waitForEpoch(2, "farm-verifier", "mill-verifier", "mill-replica1")
 	require.Equal(t, verifier.VerdictAbandoned, c.getVerdict("mill-verifier", abandoned))
 
 	c.waitForAlarm("mill-replica1", alarmstore.KindAbandonedKeyChange)
-	c.stopNodes(syscall.SIGTERM, "mill-replica1")
-	require.NoError(t, os.Rename(config.KeyFile+".previous", config.KeyFile))
-	c.run(append([]string{"proposal", "install", "--config", c.getConfigPath("mill-replica1")}, copies...)...)
-	c.startNodes("mill-replica1")
 	c.runAsAdmin("mill-replica1", "key", "rotate")
 	require.Less(t, c.insertEvent("mill-replica1", 1).Height, abandoned.Height)
 	c.requireRefusal("abandoned branch", feedArguments...)
-}
-
-func TestPartyFollowsASupersedingRecoveryAfterItsExpiry(t *testing.T) {
-	t.Parallel()
-	const lifetime = 20 * time.Second
-	approvers, late := []string{"farm", "mill"}, []string{"yard-verifier", "yard-replica1"}
-	c := foundConsortium(t, []string{"farm", "mill", "yard"}, []string{"log1"})
-	c.runAsAdmin("farm-verifier", "key", "rotate")
-	c.insertEvent(firstReplica, 1, "farm-verifier")
-	copies := c.collectApprovals("farm-verifier", approvers, c.listRecoveryArguments("new1")...)
-	c.insertEvent(firstReplica, 2, "farm-verifier")
-	proposal, err := governance.LoadProposal(c.getGenesisPath(), copies...)
-	require.NoError(t, err)
-	err = apiclient.CallOwnNode(t.Context(), c.loadConfig("farm-verifier"), http.MethodPost, integrity.RecoveryPath, proposal.Change, nil)
-	require.ErrorContains(t, err, "authorization is missing or has expired")
-
-	c.submitProposal(firstReplica, c.collectApprovals(firstReplica, approvers, "set-limits", "max_party_node_changes=999"))
-	c.insertEvent("yard-replica1", 3, "yard-verifier")
-	historyPath := c.writeFile(c.getPath("yard", "history.json"), c.run("proposal", "history", "--json", "--config", c.getConfigPath("yard-verifier")))
-	c.stopNodes(syscall.SIGTERM, append(late, "log1", "farm-verifier")...)
-	c.rebuildLog("new1", "farm-verifier", copies)
-	c.startNodes("new1")
-	c.startStaleNodes("farm-verifier")
-	renewedPath := c.getPath("farm", "renewed.json")
-	c.run(append([]string{"proposal", "renew", "--genesis", c.getGenesisPath(), "--output", renewedPath, "--supersede", historyPath, "--valid-for", lifetime.String()}, copies...)...)
-	expiry := time.After(lifetime)
-	for _, party := range approvers {
-		c.run("proposal", "approve", renewedPath, "--genesis", c.getGenesisPath(), "--admin-key", c.getPath(party, governance.AdminKeyFileName))
-	}
-	c.submitProposal("farm-verifier", []string{renewedPath})
-	c.waitForEpoch(2, firstReplica)
-	resumed := c.insertEvent(firstReplica, 4)
-	c.waitForStatus("farm-verifier", func(status httpapi.Status) bool { return status.Epoch == 2 && status.QuorumHeight >= resumed.Height })
-
-	<-expiry
-	c.startProcesses(late...)
-	c.waitForEpoch(2, late...)
-	var ids string
-	require.NoError(t, c.openDB("yard-replica1").QueryRow("SELECT GROUP_CONCAT(id ORDER BY id) FROM events").Scan(&ids))
-	require.Equal(t, "1,4", ids)
-	for _, name := range late {
-		require.Empty(t, c.waitForStatus(name, func(httpapi.Status) bool { return true }).Alarms)
-	}
 }
 
 func TestPartiesReturnAfterARecoveryAbandonedTwoRotationsAndAnAdmission(t *testing.T) {
@@ -291,17 +239,13 @@ func TestPartiesReturnAfterARecoveryAbandonedTwoRotationsAndAnAdmission(t *testi
 	for _, name := range slices.Concat(rotated, rotated) {
 		c.runAsAdmin(name, "key", "rotate")
 	}
-	historyPath := c.writeFile(c.getPath("yard", "history.json"), c.run("proposal", "history", "--json", "--config", c.getConfigPath("yard-verifier")))
-	recoveryPath := c.getPath("farm", "renewed.json")
-	c.run(append([]string{"proposal", "renew", "--genesis", c.getGenesisPath(), "--output", recoveryPath, "--supersede", historyPath}, original...)...)
-	for _, party := range founders {
-		c.run("proposal", "approve", recoveryPath, "--genesis", c.getGenesisPath(), "--admin-key", c.getPath(party, governance.AdminKeyFileName))
-	}
-	c.stopNodes(syscall.SIGTERM, append(rotated, "log1")...)
-	c.recoverLog("new1", "farm-verifier", []string{recoveryPath})
-	for _, name := range rotated {
-		c.run("proposal", "install", recoveryPath, "--config", c.getConfigPath(name))
-	}
+	c.stopNodes(syscall.SIGTERM, append(rotated, "log1", "farm-verifier")...)
+	c.rebuildLog("new1", "farm-verifier", original)
+	c.startNodes("new1")
+	c.requireRefusal("not a member of the branch", c.listAnchorArguments("yard-verifier", original...)...)
+	recovery := c.listAbandonments(firstReplica, "has recorded the proposal", original)
+	c.installAnchors(recovery, firstReplica, "mill-replica1")
+	c.startProcesses("farm-verifier")
 	c.startProcesses(rotated...)
 	c.waitForEpoch(2, append(rotated, firstReplica)...)
 
@@ -318,7 +262,7 @@ func TestPartiesReturnAfterARecoveryAbandonedTwoRotationsAndAnAdmission(t *testi
 
 	c.runAsAdmin("mill-replica1", "key", "rotate")
 	expectedKey := c.loadIdentity("mill-replica1").Self.PublicKey
-	c.run("proposal", "install", recoveryPath, "--config", c.getConfigPath("mill-replica1"))
+	c.installAnchors(original, "mill-replica1")
 	require.Equal(t, expectedKey, c.loadIdentity("mill-replica1").Self.PublicKey, "a rotation after the recovery must remain")
 }
 
@@ -341,26 +285,65 @@ func TestLogNodeResumesAfterItMissedKeyRotations(t *testing.T) {
 	c.requireHealthy(saved.Height)
 }
 
-func TestInstallOfAnUnusedRecoveryKeepsTheCurrentKey(t *testing.T) {
+func TestOnlyAPartysOperatorMovesItToARecovery(t *testing.T) {
 	t.Parallel()
-	parties := []string{"farm", "mill"}
+	approvers, late := []string{"farm", "mill"}, []string{"yard-verifier", "yard-replica1"}
+	c := foundConsortium(t, []string{"farm", "mill", "yard"}, []string{"log1"})
+	c.runAsAdmin("farm-verifier", "key", "rotate")
+	c.insertEvent(firstReplica, 1, "farm-verifier")
+	copies := c.collectApprovals("farm-verifier", approvers, c.listRecoveryArguments("new1")...)
+	c.submitProposal(firstReplica, c.collectApprovals(firstReplica, approvers, "set-limits", "max_party_node_changes=999"))
+	abandoned := c.insertEvent("yard-replica1", 2, "farm-verifier", "mill-verifier", "yard-verifier")
+	for _, command := range []string{"submit", "install"} {
+		c.requireRefusal("vinterdb anchor", append([]string{"proposal", command, "--config", c.getConfigPath("mill-replica1")}, copies...)...)
+	}
+	c.requireRefusal("at least 2 approvals", c.listAnchorArguments("mill-verifier", copies[0])...)
+	c.requireRefusal("not the administration key of party mill", append(c.listAnchorArguments("mill-verifier", copies...), "--admin-key", c.getPath("farm", governance.AdminKeyFileName))...)
+
+	c.stopNodes(syscall.SIGTERM, "farm-verifier")
+	c.rebuildLog("new1", "farm-verifier", copies)
+	c.startNodes("new1", "farm-verifier")
+	recovery := c.listAbandonments("farm-verifier", "has recorded the proposal", copies)
+	c.installAnchors(recovery, "farm-verifier")
+	c.waitForStatus(firstReplica, func(status httpapi.Status) bool { return status.Epoch == 2 })
+	c.requireRefusedWrite(firstReplica)
+	c.insertEvent("yard-replica1", 3)
+
+	c.installAnchors(recovery, "mill-replica1")
+	c.waitForEpoch(2, firstReplica, "mill-verifier")
+	c.insertEvent(firstReplica, 4)
+	c.waitForAlarm("yard-replica1", alarmstore.KindConflictingRecovery)
+	c.stopNodes(syscall.SIGKILL, late...)
+	c.startProcesses("yard-replica1")
+	c.requireRefusedWrite("yard-replica1")
+	ids, _ := c.readEvents("yard-replica1")
+	require.Equal(t, "1,2,3", ids)
+
+	c.startStaleNodes("yard-verifier")
+	c.installAnchors(recovery, "yard-replica1")
+	c.waitForEpoch(2, late...)
+	c.requireCurrentEvents("1,4", "yard-replica1")
+	require.Equal(t, verifier.VerdictAbandoned, c.getVerdict("yard-verifier", abandoned))
+}
+
+func TestPartyReturnsFromAnUnusedRecoveryWithItsRotatedKey(t *testing.T) {
+	t.Parallel()
+	parties, mill := []string{"farm", "mill"}, []string{"mill-replica1", "mill-verifier"}
 	c := foundConsortium(t, parties, []string{"log1"})
 	c.insertEvent(firstReplica, 1, "farm-verifier")
 	unused := c.collectApprovals("farm-verifier", parties, c.listRecoveryArguments("new1")...)
 	c.runAsAdmin("mill-replica1", "key", "rotate")
-	c.stopNodes(syscall.SIGTERM, "mill-replica1")
-	c.requireRefusal("retired key", append([]string{"proposal", "install", "--config", c.getConfigPath("mill-replica1")}, unused...)...)
-	c.startNodes("mill-replica1")
-}
+	expectedKey := c.loadIdentity("mill-replica1").Self.PublicKey
+	c.insertEvent("mill-replica1", 2, "mill-verifier")
+	c.installAnchors(unused, "mill-replica1")
+	c.waitForBranchState(anchor.AwaitingQuorum, mill...)
+	c.requireRefusedWrite("mill-replica1")
 
-func TestInstallOfAnUnusedRecoveryKeepsTheCurrentLog(t *testing.T) {
-	t.Parallel()
-	parties := []string{"farm", "mill"}
-	c := foundConsortium(t, parties, []string{"log1"})
-	c.insertEvent(firstReplica, 1, "farm-verifier")
-	unused := c.collectApprovals("farm-verifier", parties, c.listRecoveryArguments("new1")...)
-	c.stopNodes(syscall.SIGTERM, "mill-replica1")
-	c.requireRefusal("follows the recovery", append([]string{"proposal", "install", "--config", c.getConfigPath("mill-replica1")}, unused...)...)
-	c.startNodes("mill-replica1")
-	c.insertEvent("mill-replica1", 2)
+	c.insertEvent(firstReplica, 3, "farm-verifier")
+	c.installAnchors([]string{c.saveHistory("farm-verifier")}, "mill-verifier")
+	c.waitForEpoch(1, mill...)
+	require.Equal(t, expectedKey, c.loadIdentity("mill-replica1").Self.PublicKey)
+	resumed := c.insertEvent("mill-replica1", 4)
+	c.requireCurrentEvents("1,2,3,4", "mill-replica1")
+	c.waitForStatus("farm-verifier", func(status httpapi.Status) bool { return status.QuorumHeight >= resumed.Height })
 }

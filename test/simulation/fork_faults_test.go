@@ -18,7 +18,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
-	"github.com/vinterhall/vinterdb/internal/tool/governance"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/test/fault"
 	"github.com/vinterhall/vinterdb/test/fault/history"
@@ -38,10 +37,9 @@ func (s *simulation) listForkFaults() []fault.Kind {
 // fork is the result of a misbehavior, at the moment when the nodes can first detect it.
 type fork struct {
 	// survivors are the verifiers that hold the branch to continue.
-	survivors              []cluster.Node
-	survivingMarker        marker
-	abandonedMarkers       []marker
-	abandonedRotationNames []string
+	survivors        []cluster.Node
+	survivingMarker  marker
+	abandonedMarkers []marker
 }
 
 // newFork returns a fault that lets the log misbehave, requires the detection, and recovers.
@@ -108,16 +106,15 @@ func (s *simulation) splitLog(r *fault.Round, service *dishonest.Service) (forke
 	r.LogEvent("the log splits off %v", cluster.ListNames(abandoned))
 	_, err := service.Split(cluster.ListNames(abandoned)...)
 	require.NoError(s.t, err)
-	rotateSomeKeys := func(nodes []cluster.Node) []string {
+	rotateSomeKeys := func(nodes []cluster.Node) {
 		names := r.DrawNodes(nodes, fault.DrawElement(r.Random, []int{0, 0, 1, len(nodes)}))
 		for _, name := range names {
 			s.rotateKey(name)
 			s.synchronizeNodes(nodes)
 		}
-		return names
 	}
 	rotateSomeKeys(surviving)
-	forked.abandonedRotationNames = rotateSomeKeys(abandoned)
+	rotateSomeKeys(abandoned)
 	forked.survivingMarker, forked.abandonedMarkers = s.synchronizeNodes(surviving), []marker{s.synchronizeNodes(abandoned)}
 	r.SleepUpTo(8 * time.Second)
 	s.Heal()
@@ -197,7 +194,7 @@ func (s *simulation) verifyEvidence(holder cluster.Node, alarm alarmstore.Alarm)
 // recoverFromFork requires that every replica node ends with the surviving marker and without the abandoned ones.
 func (s *simulation) recoverFromFork(r *fault.Round, forked fork) {
 	nodes := s.listRunningPartyNodes()
-	recovery := s.prepareRecovery("log", forked.survivors, governance.RecoveryOptions{Lifetime: governance.DefaultRecoveryLifetime, AllowDataLoss: true})
+	recovery := s.prepareRecovery("log", forked.survivors, true)
 	interrupted := s.getMachine(r.DrawNodes(nodes, 1)[0])
 	if interrupted == recovery.survivor {
 		s.restartDuring(r, nodes, func() { s.executeRecovery(recovery) })
@@ -209,12 +206,6 @@ func (s *simulation) recoverFromFork(r *fault.Round, forked fork) {
 		if s.waitForTrigger(interrupted, fired, time.Now().Add(3*time.Second)) {
 			require.NoError(s.t, errors.Join(s.Reboot(interrupted.Name), interrupted.startProcess()))
 		}
-	}
-	s.waitForEpoch(forked.survivors, recovery.epoch)
-	for _, name := range forked.abandonedRotationNames {
-		r.LogEvent("restoring the key of %s", name)
-		require.NoError(s.t, s.getMachine(name).stop())
-		s.startAddedNode(s.getMachine(name), recovery.Proposal)
 	}
 	s.waitForEpoch(nodes, recovery.epoch)
 	for _, replica := range s.listRunning(proof.RoleReplica) {

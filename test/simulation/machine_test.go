@@ -85,8 +85,12 @@ func (m *machine) clone() *machine {
 // getOperatorConfig returns the configuration for a command that acts for the node. No fault affects its connections.
 func (m *machine) getOperatorConfig() nodeconfig.Config {
 	config := m.config
-	config.Machine = nodeconfig.Machine{Sockets: m.Sockets, FS: m.getDisk().NewSynchronousView()}
+	config.Machine = nodeconfig.Machine{Sockets: m.Sockets, FS: m.getDisk().NewSynchronousView(), ReadWallClock: m.readWallClock}
 	return config
+}
+
+func (m *machine) readWallClock() time.Time {
+	return time.Now().Round(0).Add(time.Duration(m.network.skippedTime.Load() + m.clockOffset.Load()))
 }
 
 func (m *machine) startProcess() error {
@@ -106,7 +110,7 @@ func (m *machine) startProcess() error {
 	config := m.config
 	config.Machine = nodeconfig.Machine{
 		Sockets: p.sockets, VolatileFS: m.volatileDisk.NewSynchronousView(),
-		ReadWallClock: func() time.Time { return time.Now().Round(0).Add(time.Duration(m.clockOffset.Load())) },
+		ReadWallClock: m.readWallClock,
 		FS: m.disk.NewView(func(operation memdisk.Operation) error {
 			if intercept := m.interceptDisk.Load(); intercept != nil && !p.isKilled.Load() {
 				return (*intercept)(operation)

@@ -124,8 +124,12 @@ func (s *simulation) recoverLostLog(r *fault.Round) {
 	time.Sleep(time.Second)
 	r.SleepUpTo(3 * time.Second)
 	running := s.listRunningPartyNodes()
-	recovery := s.prepareRecovery("log", s.listRunning(proof.RoleVerifier), governance.RecoveryOptions{Lifetime: governance.DefaultRecoveryLifetime})
+	recovery := s.prepareRecovery("log", s.listRunning(proof.RoleVerifier), false)
 	s.restartDuring(r, running, func() { s.executeRecovery(recovery) })
+	// Writes resume only with the verifiers of a quorum, so the late nodes return if one of them is needed.
+	if 3*len(s.listRunning(proof.RoleVerifier)) < 2*len(r.Network.ListParties()) {
+		r.RecoverNow()
+	}
 	s.waitForEpoch(running, recovery.epoch)
 }
 

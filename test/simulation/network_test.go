@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -51,6 +52,8 @@ type network struct {
 	random     *rand.Rand
 	lastPort   int
 	handleExit func(cluster.Node, string)
+	// skippedTime is added to every machine's wall clock.
+	skippedTime atomic.Int64
 
 	mutex     sync.Mutex
 	manifest  *cluster.Manifest

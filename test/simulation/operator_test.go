@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/role/ordering"
 	"github.com/vinterhall/vinterdb/internal/tool/governance"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/test/fault"
 )
 
 // The methods in this file do what docs/guide/membership.md tells an operator to do.
@@ -75,7 +77,7 @@ func (s *simulation) submitProposal(through *machine, proposal *governance.Propo
 
 func (s *simulation) startAddedNode(added *machine, proposal *governance.Proposal) {
 	s.t.Helper()
-	require.NoError(s.t, proposal.Install(s.t.Context(), added.getOperatorConfig()))
+	require.NoError(s.t, proposal.Install(added.getOperatorConfig()))
 	require.NoError(s.t, added.startProcess())
 }
 
@@ -129,7 +131,7 @@ type logRecovery struct {
 
 // prepareRecovery continues the branch of the first of candidates that the command accepts. It fills the new log nodes' disks,
 // but does not start them.
-func (s *simulation) prepareRecovery(logNamePrefix string, candidates []cluster.Node, options governance.RecoveryOptions) (recovery logRecovery) {
+func (s *simulation) prepareRecovery(logNamePrefix string, candidates []cluster.Node, allowsDataLoss bool) (recovery logRecovery) {
 	var organizations []organization
 	for number := range s.plan.logNodeCount {
 		created := s.createLogNode(fmt.Sprint(logNamePrefix, number+1))
@@ -137,7 +139,7 @@ func (s *simulation) prepareRecovery(logNamePrefix string, candidates []cluster.
 	}
 	clustertest.WaitUntil(s.t, func() (err error) {
 		recovery.survivor, candidates = s.getMachine(candidates[0].Name), append(candidates[1:], candidates[0])
-		recovery.Proposal, err = governance.CreateRecovery(s.t.Context(), recovery.survivor.getOperatorConfig(), listDescriptorPaths(organizations), options)
+		recovery.Proposal, err = governance.CreateRecovery(s.t.Context(), recovery.survivor.getOperatorConfig(), listDescriptorPaths(organizations), allowsDataLoss)
 		return err
 	})
 	s.approveByAll(recovery.Proposal)
@@ -151,15 +153,41 @@ func (s *simulation) prepareRecovery(logNamePrefix string, candidates []cluster.
 	return recovery
 }
 
-// executeRecovery adds the new log nodes to the manifest, in place of those with their names. It stops no node.
-func (s *simulation) executeRecovery(recovery logRecovery) {
+// installAnchor makes the party of through choose target.
+func (s *simulation) installAnchor(through *machine, target governance.AnchorTarget, abandoned ...proof.Hash) {
+	s.t.Helper()
+	s.LogEvent("installing an anchor at %s", through.Name)
+	_, err := governance.PartyAdmin{Config: through.getOperatorConfig(), AdminKey: s.loadAdminKey(through.Party)}.InstallAnchor(s.t.Context(), target, abandoned)
+	if !errors.Is(err, governance.ErrNotRestarted) || s.IsRunning(through.Name) { // A machine without power refuses no connection.
+		require.NoError(s.t, err)
+	}
+}
+
+func (s *simulation) getAnchorTarget(recovery logRecovery) governance.AnchorTarget {
+	target, err := recovery.GetAnchorTarget()
+	require.NoError(s.t, err)
+	return target
+}
+
+// executeRecovery adds the new log nodes to the manifest, in place of those with their names. Each of parties, by default
+// all, then installs the recovery at one of its nodes, and that is a running one if possible. It stops no node.
+func (s *simulation) executeRecovery(recovery logRecovery, parties ...string) {
 	s.LogEvent("recovering at height=%d of %s", recovery.Change.Action.GetBranchChange().SurvivingHeight, recovery.survivor.Name)
 	s.setMachines(recovery.logNodes...)
 	for _, logNode := range recovery.logNodes {
 		s.Network.BackUpDisk(logNode.Name)
 		s.startAddedNode(logNode, recovery.Proposal)
 	}
-	s.submitProposal(recovery.survivor, recovery.Proposal)
+	if parties == nil {
+		parties = s.Network.ListParties()
+	}
+	for _, party := range parties {
+		nodes := s.GetManifest().ListPartyNodes(party)
+		if running := slices.DeleteFunc(slices.Clone(nodes), func(member cluster.Node) bool { return !s.IsRunning(member.Name) }); len(running) > 0 {
+			nodes = running
+		}
+		s.installAnchor(s.getMachine(fault.DrawElement(s.random, nodes).Name), s.getAnchorTarget(recovery))
+	}
 	s.Statistics.AddCount("recoveries", 1)
 }
 

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
-	"github.com/vinterhall/vinterdb/internal/tool/governance"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/test/fault"
 )
@@ -27,7 +26,7 @@ func runScenario(t *testing.T, runSchedule func(*simulation)) {
 func TestLogNodeOnItsRebuiltDiskJoinsTheSuccessorsOfAllItsPeers(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		s.Network.KillNodes(cluster.ListNames(s.Network.ListNodes(proof.RoleLog))...)
-		recovery := s.prepareRecovery("log", s.listRunning(proof.RoleVerifier), governance.RecoveryOptions{Lifetime: governance.DefaultRecoveryLifetime, AllowDataLoss: true})
+		recovery := s.prepareRecovery("log", s.listRunning(proof.RoleVerifier), true)
 		rebuilt := recovery.logNodes[0].clone()
 		s.executeRecovery(recovery)
 		s.waitForEpoch(s.listRunningPartyNodes(), recovery.epoch)

@@ -2,11 +2,9 @@ package tamper
 
 import (
 	"fmt"
-	"net/http"
 	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
@@ -21,16 +19,16 @@ func TestDamagedNodesRecoverFromAFork(t *testing.T) {
 	n.waitForQuorum(n.commitStatement("party3-replica1", "INSERT INTO prices VALUES (2, 'abandoned')").Height)
 	n.StopNodes(damagedNames...)
 	require.NoError(t, n.log.Close())
-	statusCode, body := n.postDocument("party1-verifier", "/v1/fork-recovery", n.startRecoveredLog("party1-replica1"))
-	require.Equal(t, http.StatusOK, statusCode, string(body))
+	proposalPath := n.startRecoveredLog("party1-replica1")
+	n.installAnchors(proposalPath, "party1-verifier", "party2-verifier")
 	n.waitForSecondEpoch("party1-verifier", "party2-verifier")
 	n.StopNodes("party1-verifier") // A quorum now needs the damaged verifier.
 
 	getPath := func(name, fileName string) string { return filepath.Join(n.GetNode(name).DataDirectory, fileName) }
 	for _, name := range damagedNames {
 		editStoredPrices(t, getPath(name, "state"))
-		// A stored recovery makes the rollback precede the first scrub.
-		require.NoError(t, vfs.Copy(vfs.Default, getPath("party1-verifier", "fork-recovery"), getPath(name, "fork-recovery")))
+		// An installed anchor makes the rollback precede the first scrub.
+		n.installAnchors(proposalPath, name)
 		require.NoError(t, n.StartNode(name))
 	}
 	n.waitForSecondEpoch(damagedNames...)
@@ -52,12 +50,16 @@ func TestRecoveryReachesNodesThatWaitForARepair(t *testing.T) {
 		n.WaitForStatus(name, func(status httpapi.Status) bool { return status.Height >= abandoned.Height })
 	}
 	n.StopNodes(damagedNames...)
-	n.recoverWithoutParty3()
+	proposalPath := n.recoverWithoutParty3()
 
 	for _, name := range damagedNames {
 		// Replay reads the damaged version at its start, and no peer has as many versions of the table.
 		editStoredPrices(t, filepath.Join(n.GetNode(name).DataDirectory, "state"))
 		require.NoError(t, n.StartNode(name))
+		if name == damagedNames[0] { // The second node gets the anchor from the first.
+			n.waitForAlarms([]string{name}, alarmstore.KindCorruptState)
+			n.installAnchors(proposalPath, name)
+		}
 		n.waitForSecondEpoch(name)
 	}
 	n.waitForAlarms(damagedNames, alarmstore.KindCorruptState)

@@ -1,7 +1,6 @@
 package tamper
 
 import (
-	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +9,8 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/anchor"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 )
 
@@ -55,12 +56,13 @@ func TestRollbackOfAllKeyRotationsIsFlagged(t *testing.T) {
 }
 
 // recoverWithoutParty3 moves the first two parties to a new log.
-func (n *network) recoverWithoutParty3() {
+func (n *network) recoverWithoutParty3() (proposalPath string) {
 	require.NoError(n.t, n.log.Close())
 	n.StopNodes("party1-replica1")
-	statusCode, body := n.postDocument("party1-verifier", "/v1/fork-recovery", n.startRecoveredLog("party1-replica1"))
-	require.Equal(n.t, http.StatusOK, statusCode, string(body))
+	proposalPath = n.startRecoveredLog("party1-replica1")
+	n.installAnchors(proposalPath, "party1-verifier", "party2-verifier")
 	n.waitForSecondEpoch("party1-verifier", "party2-verifier", "party2-replica1")
+	return proposalPath
 }
 
 func (n *network) waitForSecondEpoch(names ...string) {
@@ -72,16 +74,19 @@ func (n *network) waitForSecondEpoch(names ...string) {
 func TestRecoveryReachesAReplicaWhoseVerifierIsDown(t *testing.T) {
 	n := startNetwork(t, cluster.Options{})
 	n.StopNodes("party3-verifier")
-	n.recoverWithoutParty3()
+	proposalPath := n.recoverWithoutParty3()
+	n.WaitForStatus("party3-replica1", func(status httpapi.Status) bool { return status.BranchState == string(anchor.Stopped) })
+	n.installAnchors(proposalPath, "party3-replica1")
 	n.waitForSecondEpoch("party3-replica1")
-	n.requireOnlyAlarms()
+	n.requireOnlyAlarms(alarmstore.KindConflictingRecovery)
 }
 
 func TestRecoveryReachesALatePartyAfterKeyRotations(t *testing.T) {
 	n := startNetwork(t, cluster.Options{})
 	n.StopNodes("party3-verifier", "party3-replica1")
-	n.recoverWithoutParty3()
+	proposalPath := n.recoverWithoutParty3()
 	n.rotateKeys("party1-verifier", "party2-verifier", "party2-replica1")
+	n.installAnchors(proposalPath, "party3-verifier")
 	require.NoError(t, n.StartNode("party3-verifier"))
 	require.NoError(t, n.StartNode("party3-replica1"))
 	n.waitForSecondEpoch("party3-verifier", "party3-replica1")

@@ -3,7 +3,6 @@ package tamper
 import (
 	"encoding/json"
 	"fmt"
-	"net/http"
 	"path/filepath"
 	"testing"
 	"time"
@@ -19,12 +18,13 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/role/ordering"
 	"github.com/vinterhall/vinterdb/internal/role/verifier"
+	"github.com/vinterhall/vinterdb/internal/tool/governance"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 // startRecoveredLog starts a log node with a new key and address on the ledger of the stopped node
-// sourceName, and returns the recovery that the first two parties approved.
-func (n *network) startRecoveredLog(sourceName string) *integrity.RecoveryRequest {
+// sourceName, and returns the file of the recovery that the first two parties approved.
+func (n *network) startRecoveredLog(sourceName string) (proposalPath string) {
 	t, directory := n.t, n.t.TempDir()
 	sourceConfig, err := nodeconfig.Load(n.GetNode(sourceName).ConfigFile)
 	require.NoError(t, err)
@@ -44,13 +44,10 @@ func (n *network) startRecoveredLog(sourceName string) *integrity.RecoveryReques
 		LogNodes: []proof.Node{{ID: 100, Name: "new-log", Role: proof.RoleLog, PublicKey: proof.GetPublicKey(logKey), Address: config.PeerListen}},
 	}})
 	require.NoError(t, err)
-	now := proof.NewTimestamp(time.Now())
-	authorization := &integrity.Authorization{IssuedAt: now, ExpiresAt: now.Add(time.Hour)}
 	for _, party := range membership.Parties[:2] {
 		adminKey, err := secretfile.LoadKey(n.GetKeyFile(party.Name))
 		require.NoError(t, err)
 		change.Approve(membership.GetSigningID(), party.ID, adminKey)
-		authorization.AddSignature(change, adminKey)
 	}
 
 	config.MembershipFile = n.writeDocument(nodeconfig.NewMembershipFile([]*proof.ConfigChange{change}))
@@ -62,7 +59,17 @@ func (n *network) startRecoveredLog(sourceName string) *integrity.RecoveryReques
 	require.NoError(t, nodeconfig.Write(configFile, config))
 	require.NoError(t, n.StartNode("log1", n.GetNode("log1").Command[0], "log", "--config", configFile))
 	t.Cleanup(func() { n.KillNodes("log1") })
-	return &integrity.RecoveryRequest{ConfigChange: *change, Authorization: authorization}
+	return n.writeDocument(governance.Proposal{
+		DocumentHeader: governance.DocumentHeader{Type: "proposal", Version: proof.FormatVersion}, NetworkID: membership.NetworkID, Change: *change,
+	})
+}
+
+// installAnchors makes the party of each named node, which may be stopped, choose the branch of a recovery.
+func (n *network) installAnchors(proposalPath string, names ...string) {
+	for _, name := range names {
+		member := n.GetNode(name)
+		clustertest.RunSuccessfully(n.t, "vinterdb", "anchor", proposalPath, "--config", member.ConfigFile, "--admin-key", n.GetKeyFile(member.Party))
+	}
 }
 
 func TestQuorumRecoversFromAFork(t *testing.T) {
@@ -82,13 +89,7 @@ func TestQuorumRecoversFromAFork(t *testing.T) {
 
 	require.NoError(t, n.log.Close())
 	n.StopNodes("party1-replica1")
-	change := n.startRecoveredLog("party1-replica1")
-	minority := *change
-	minority.Approvals = change.Approvals[:1]
-	statusCode, _ := n.postDocument("party2-replica1", "/v1/fork-recovery", minority)
-	require.Equal(t, http.StatusBadRequest, statusCode)
-	statusCode, body := n.postDocument("party2-replica1", "/v1/fork-recovery", change)
-	require.Equal(t, http.StatusOK, statusCode, string(body))
+	n.installAnchors(n.startRecoveredLog("party1-replica1"), "party1-verifier", "party2-replica1", "party3-replica1")
 	require.NoError(t, n.StartNode("party1-replica1"))
 	for _, name := range n.listPartyNodes() {
 		n.WaitForStatus(name, func(status httpapi.Status) bool { return status.Epoch == 2 && status.Ready })
@@ -156,8 +157,7 @@ func TestPrunedAndSealedNodesRecoverFromAFork(t *testing.T) {
 	n.updateUntilPruned("party1-replica1", common.Height+10)
 
 	require.NoError(t, n.log.Close())
-	statusCode, body := n.postDocument("party1-verifier", "/v1/fork-recovery", n.startRecoveredLog("party3-verifier"))
-	require.Equal(t, http.StatusOK, statusCode, string(body))
+	n.installAnchors(n.startRecoveredLog("party3-verifier"), "party1-verifier", "party2-verifier", "party3-verifier")
 	for _, name := range []string{"party3-verifier", "party3-replica1", "party2-replica1"} {
 		require.NoError(t, n.StartNode(name))
 	}

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,54 +13,78 @@ import (
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/tool/governance"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
-func TestUpgradedReplicaFollowsARecoveryFromVerifiersOfThePreviousRelease(t *testing.T) {
+func TestUpgradedNodesKeepAndContinueARecoveryOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
+	const source = "party1-verifier"
 	oldBinary, newBinary := filepath.Join(buildRelease(t, previousCommit), "vinterdb"), clustertest.BuildBinary(t, "cmd/vinterdb")
-	for name, submitter := range map[string]struct{ node, binary string }{
-		"a verifier has the authorization":     {"party1-verifier", oldBinary},
-		"a replica node has the authorization": {"party1-replica1", newBinary},
-	} {
-		t.Run(name, func(t *testing.T) {
-			const upgraded, source = "party2-replica1", "party1-verifier"
-			network, directory := startReleasedNetwork(t, oldBinary, 2, 1), t.TempDir()
-			restartNode := func(name, binary string) {
-				network.StopNodes(name)
-				require.NoError(t, startRelease(network, network.GetNode(name), binary))
-				network.WaitForStatus(name, func(status httpapi.Status) bool { return status.Ready })
-			}
-			restartNode(upgraded, newBinary)
-			restartNode(submitter.node, submitter.binary)
-
-			logDirectory, proposalPath := filepath.Join(directory, "new1"), filepath.Join(directory, "recovery.json")
-			logFlag, submitterFlag := "--config="+filepath.Join(logDirectory, "new1.toml"), "--config="+network.GetNode(submitter.node).ConfigFile
-			runProgram(t, submitter.binary, "key", "init-log", "new1", "--output", logDirectory, fmt.Sprint("--address=127.0.0.1:", clustertest.ReservePorts(t, 3)))
-			genesis, err := os.ReadFile(network.GenesisFile)
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(filepath.Join(logDirectory, governance.GenesisFileName), genesis, 0o600))
-			runProgram(t, submitter.binary, "proposal", "create", "recover-fork", filepath.Join(logDirectory, governance.DescriptorFileName), submitterFlag, "--output", proposalPath)
-			for _, party := range network.Genesis.Parties {
-				runProgram(t, submitter.binary, "proposal", "approve", proposalPath, "--genesis", network.GenesisFile, "--admin-key", network.GetKeyFile(party.Name))
-			}
-			_, err = network.OpenDB(upgraded).Exec("CREATE TABLE abandoned (id INT PRIMARY KEY)")
-			require.NoError(t, err)
-			height := network.WaitForStatus(upgraded, func(httpapi.Status) bool { return true }).Height
-			network.WaitForStatus(source, func(status httpapi.Status) bool { return status.QuorumHeight >= height })
-
-			network.StopNodes("log1", "log2", "log3", source)
-			runProgram(t, submitter.binary, "log", "rebuild", proposalPath, logFlag, "--from", network.GetNode(source).DataDirectory)
-			if submitter.binary == oldBinary { // Otherwise no log forms, so only the authorization can move the node.
-				logNode := exec.CommandContext(t.Context(), oldBinary, "log", logFlag)
-				require.NoError(t, logNode.Start())
-				t.Cleanup(func() { _ = logNode.Wait() })
-			}
-			require.NoError(t, startRelease(network, network.GetNode(source), oldBinary))
-			network.WaitForStatus(source, func(status httpapi.Status) bool { return status.Height > 0 })
-			runProgram(t, submitter.binary, "proposal", "submit", proposalPath, submitterFlag)
-
-			status := network.WaitForStatus(upgraded, func(status httpapi.Status) bool { return status.Epoch == 2 || status.Height < height })
-			require.Empty(t, status.Alarms)
-		})
+	network, directory := startReleasedNetwork(t, oldBinary, 2, 1), t.TempDir()
+	waitForEpoch := func(epoch proof.Epoch, names ...string) {
+		for _, name := range names {
+			status := network.WaitForStatus(name, func(status httpapi.Status) bool { return status.Ready && status.Epoch == epoch })
+			require.Empty(t, status.Alarms, name)
+		}
 	}
+	// startLog abandons one table. It returns the approved recovery, and ends the log node when stop is called.
+	startLog := func(binary, name string, stopPrevious func()) (proposalPath string, stop func()) {
+		logDirectory, proposalPath := filepath.Join(directory, name), filepath.Join(directory, name+".json")
+		logFlag := "--config=" + filepath.Join(logDirectory, name+".toml")
+		runProgram(t, binary, "key", "init-log", name, "--output", logDirectory, fmt.Sprint("--address=127.0.0.1:", clustertest.ReservePorts(t, 3)))
+		genesis, err := os.ReadFile(network.GenesisFile)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(logDirectory, governance.GenesisFileName), genesis, 0o600))
+		runProgram(t, binary, "proposal", "create", "recover-fork", filepath.Join(logDirectory, governance.DescriptorFileName),
+			"--config", network.GetNode(source).ConfigFile, "--output", proposalPath)
+		for _, party := range network.Genesis.Parties {
+			runProgram(t, binary, "proposal", "approve", proposalPath, "--genesis", network.GenesisFile, "--admin-key", network.GetKeyFile(party.Name))
+		}
+		_, err = network.OpenDB("party2-replica1").Exec("CREATE TABLE abandoned (id INT PRIMARY KEY)")
+		require.NoError(t, err)
+		stopPrevious()
+		network.StopNodes(source)
+		runProgram(t, binary, "log", "rebuild", proposalPath, logFlag, "--from", network.GetNode(source).DataDirectory)
+		logNode := exec.CommandContext(t.Context(), binary, "log", logFlag)
+		require.NoError(t, logNode.Start())
+		stop = sync.OnceFunc(func() { _, _ = logNode.Process.Kill(), logNode.Wait() })
+		t.Cleanup(stop)
+		require.NoError(t, startRelease(network, network.GetNode(source), binary))
+		network.WaitForStatus(source, func(status httpapi.Status) bool { return status.Height > 0 })
+		return proposalPath, stop
+	}
+	upgradeNodes := func(epoch proof.Epoch, names ...string) {
+		for _, name := range names {
+			network.StopNodes(name)
+			require.NoError(t, startRelease(network, network.GetNode(name), newBinary))
+			waitForEpoch(epoch, name)
+		}
+	}
+	installAnchor := func(proposalPath, name string) {
+		member := network.GetNode(name)
+		runProgram(t, newBinary, "anchor", proposalPath, "--config", member.ConfigFile, "--admin-key", network.GetKeyFile(member.Party))
+	}
+
+	// A node of this release needs its operator, and learns of the quorum once a verifier runs this release too.
+	upgradeNodes(1, "party2-replica1")
+	proposalPath, stopLog := startLog(oldBinary, "first", func() { network.StopNodes("log1", "log2", "log3") })
+	runProgram(t, oldBinary, "proposal", "submit", proposalPath, "--config", network.GetNode(source).ConfigFile)
+	installAnchor(proposalPath, "party2-replica1")
+	others := []string{source, "party2-verifier", "party1-replica1"}
+	waitForEpoch(2, others...)
+	upgradeNodes(2, others...)
+	waitForEpoch(2, "party2-replica1")
+
+	network.StopNodes("party1-replica1")
+	require.NoError(t, os.RemoveAll(network.GetNode("party1-replica1").DataDirectory))
+	require.NoError(t, startRelease(network, network.GetNode("party1-replica1"), newBinary))
+	waitForEpoch(2, "party1-replica1")
+
+	// The network still has the previous format version.
+	proposalPath, _ = startLog(newBinary, "second", stopLog)
+	installAnchor(proposalPath, source)
+	installAnchor(proposalPath, "party2-replica1")
+	waitForEpoch(3, append(others, "party2-replica1")...)
+	_, err := network.OpenDB("party2-replica1").Exec("CREATE TABLE abandoned (id INT PRIMARY KEY)")
+	require.NoError(t, err)
 }

@@ -11,11 +11,14 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"time"
 )
 
 const (
 	privateKeyBlockType = "PRIVATE KEY"
 	minimumSecretLength = 12
+	// creationPrefix starts a line before the PEM block, which parsers of that format ignore.
+	creationPrefix = "Created: "
 )
 
 // GenerateKey writes a new Ed25519 key to path as PKCS #8 PEM. It fails if path exists.
@@ -24,16 +27,31 @@ func GenerateKey(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return privateKey, WriteKey(path, privateKey)
+	return privateKey, WriteNewKey(path, privateKey)
+}
+
+// WriteNewKey is WriteKey for a key that was created just now. A line before the key states the time.
+func WriteNewKey(path string, privateKey crypto.Signer) error {
+	return writeKey(path, creationPrefix+time.Now().UTC().Format(time.RFC3339)+"\n", privateKey)
 }
 
 // WriteKey writes privateKey to path as PKCS #8 PEM. It fails if path exists.
-func WriteKey(path string, privateKey crypto.Signer) error {
+func WriteKey(path string, privateKey crypto.Signer) error { return writeKey(path, "", privateKey) }
+
+func writeKey(path, preamble string, privateKey crypto.Signer) error {
 	encoded, err := x509.MarshalPKCS8PrivateKey(privateKey)
 	if err != nil {
 		return err
 	}
-	return Create(path, pem.EncodeToMemory(&pem.Block{Type: privateKeyBlockType, Bytes: encoded}))
+	return Create(path, append([]byte(preamble), pem.EncodeToMemory(&pem.Block{Type: privateKeyBlockType, Bytes: encoded})...))
+}
+
+// ParseCreationTime returns the time that WriteNewKey wrote to content, if it has one.
+func ParseCreationTime(content []byte) (_ time.Time, found bool) {
+	line, _, _ := strings.Cut(string(content), "\n")
+	text, hasPrefix := strings.CutPrefix(strings.TrimSpace(line), creationPrefix)
+	createdAt, err := time.Parse(time.RFC3339, text)
+	return createdAt, hasPrefix && err == nil
 }
 
 // LoadKey reads an Ed25519 key in PKCS #8 PEM form.

@@ -31,6 +31,9 @@ type Status struct {
 	Ready bool `json:"ready"`
 	// Detail says why the node is stale or not ready.
 	Detail string `json:"detail,omitempty"`
+	// BranchID and BranchState, which is an anchor.State, are set on party nodes only.
+	BranchID    proof.Hash `json:"branch_id,omitzero"`
+	BranchState string     `json:"branch_state,omitempty"`
 	// PrunedHeight is the height below which a replica node may read history from its verifier.
 	PrunedHeight proof.Height `json:"pruned_height,omitzero"`
 	// BlockingJob is the position of a schema job that must end before a format version is activated, or 0.

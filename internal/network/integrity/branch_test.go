@@ -2,7 +2,6 @@ package integrity
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -14,14 +13,13 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/anchor"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
@@ -53,34 +51,33 @@ func listBranchHeights(t *testing.T, detector *ForkDetector) (heights []proof.He
 	}
 }
 
-// newDamagedDetector returns a stopped node that has accepted a recovery at survivingHeight, and a peer serves the
+// newDamagedDetector returns a stopped node that has an anchor for a recovery at survivingHeight, and a peer serves the
 // intact ledger. The batch at height h holds "body h;". damage runs while the ledger is closed.
 func newDamagedDetector(t *testing.T, options ledger.Options, survivingHeight, lastHeight int, damage func(ledger.Options)) *ForkDetector {
 	detector := newTestForkDetector(t, "", 0)
 	options.Directory, options.Genesis = "/ledger", prooftest.NewGenesis(3, 1, 1)
 	store, err := ledger.Open(options)
 	require.NoError(t, err)
-	var recovery Recovery
+	var recovery *anchor.Anchor
 	for height := 1; height <= lastHeight; height++ {
 		batch := ledgertest.CommitBatch(t, detector.store, nil, fmt.Appendf(nil, "body %d;", height))
 		require.NoError(t, store.AppendCommitted([]*proof.Batch{batch}, detector.store.Checkpoint()))
 		if height == survivingHeight {
-			recovery = authorizeRecovery(approveRecovery(t, detector, 100), time.Hour, nil, "party1", "party2")
+			recovery = signRecovery(t, detector, 100)
 		}
 	}
 	require.NoError(t, store.Close())
 	damage(options)
-	detector.runtime.Endpoint = connectToPeer(t, detector.store)
+	detector.runtime.Endpoint = connectToPeer(t, detector.store, recovery.GetChain().Membership)
 	detector.store, err = ledger.Open(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, detector.store.Close()) })
-	require.NoError(t, submitRecovery(t, detector, recovery))
+	installAnchor(detector, recovery)
 	return detector
 }
 
 // connectToPeer serves store as party1-replica1, and returns an endpoint that has that address for every node.
-func connectToPeer(t *testing.T, store *ledger.Store) *transport.Endpoint {
-	membership := store.Membership().Latest()
+func connectToPeer(t *testing.T, store *ledger.Store, membership *proof.Membership) *transport.Endpoint {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	peer, err := transport.NewEndpoint(transport.Options{PrivateKey: prooftest.DeriveKey("party1-replica1"), Membership: membership})
@@ -183,8 +180,14 @@ func TestRecoveryWithALostSealedSegmentAtTheFork(t *testing.T) {
 	t.Parallel()
 	disk := vfs.NewMem()
 	stopped := newSealedDetector(t, disk, func() { require.NoError(t, disk.Remove("/ledger/0000000021.segment.sealed")) })
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	_, err := loadForkDetector(ctx, stopped.runtime, stopped.store, func(proof.Height) error { return nil })
-	bugtest.ExpectFailure(t, "journal/bugs/damaged-log-tree-blocks-recovery.md", err)
+	discardedAbove := stopped.store.Height()
+	_, err := loadForkDetector(t.Context(), stopped.runtime, stopped.store, func(height proof.Height) error {
+		discardedAbove = height
+		return nil
+	})
+	require.ErrorIs(t, err, ErrLedgerUnusable)
+	require.Zero(t, discardedAbove)
+	require.Contains(t, listAlarmKinds(stopped), alarmstore.KindCorruptLedger)
+	heights, _ := listBranchHeights(t, stopped)
+	require.Subset(t, heights, []proof.Height{100, 300})
 }

@@ -90,6 +90,14 @@ func (comparer *Comparer) recordConfirmation(confirmation relay.Confirmation) {
 func (comparer *Comparer) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
+	running.Go(func() { comparer.requestConfirmations(ctx) })
+	if self := comparer.runtime.Self; comparer.runtime.Knowledge.Anchor != nil {
+		for _, sibling := range comparer.runtime.Endpoint.ListPartyNodes(self.Party) {
+			if sibling.ID != self.ID {
+				comparer.requestComparison(sibling, maxComparisonAttempts)
+			}
+		}
+	}
 	if comparer.runtime.Self.Role == proof.RoleReplica {
 		running.Go(func() { comparer.pollVerifiers(ctx) })
 	}
@@ -108,6 +116,28 @@ func (comparer *Comparer) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+}
+
+// requestConfirmations compares with the verifiers whose answers the follower awaits. After a restart of the whole
+// network they start at about the same time, so the first attempts follow each other quickly.
+func (comparer *Comparer) requestConfirmations(ctx context.Context) {
+	const firstDelay = 50 * time.Millisecond
+	var attempts sync.WaitGroup
+	defer attempts.Wait()
+	var running sync.Map
+	for delay := firstDelay; ctx.Err() == nil; delay = min(delay*5/4, comparisonInterval) {
+		for _, verifier := range comparer.detector.Follower.view.Load().awaitedVerifiers {
+			if _, isRunning := running.LoadOrStore(verifier.ID, true); !isRunning {
+				attempts.Go(func() {
+					defer running.Delete(verifier.ID)
+					if err := comparer.compareWithPeer(ctx, verifier); err != nil {
+						comparer.runtime.Logger.Debug("ask for a confirmation", "peer", verifier.Name, "error", err)
+					}
+				})
+			}
+		}
+		_ = notify.Sleep(ctx, delay)
 	}
 }
 
@@ -157,13 +187,13 @@ func (comparer *Comparer) runAttempts(ctx context.Context, peer proof.Node) {
 	}
 }
 
-// CompareWithPartyNodes compares once with every other party node that answers within roundTimeout.
-func (comparer *Comparer) CompareWithPartyNodes(ctx context.Context) {
+// CompareWithSiblings compares once with every other node of the party that answers within roundTimeout.
+func (comparer *Comparer) CompareWithSiblings(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
 	var comparisons sync.WaitGroup
 	for _, peer := range listPeers(comparer.runtime) {
-		if peer.Role != proof.RoleLog {
+		if peer.Party == comparer.runtime.Self.Party {
 			comparisons.Go(func() { _ = comparer.compareWithPeer(ctx, peer) }) // Notices also spread through reports.
 		}
 	}

@@ -34,6 +34,8 @@ type comparison struct {
 	// isPeerApproved is set if the peer's key is in this node's membership, or its current administration keys
 	// approved that key. Otherwise the key is retired, or of a branch that retired keys could have forged.
 	isPeerApproved bool
+	// peerParty is the peer's party on the chain that it showed, also if that is not approved.
+	peerParty proof.PartyID
 	// A checkpoint is nil if the ledger has none.
 	ownCheckpoint, peerCheckpoint *proof.CheckpointProof
 	peerNoticeHashes              []proof.Hash
@@ -68,6 +70,10 @@ func (session *comparison) runRounds() error {
 		if err != nil {
 			return err
 		}
+	}
+	// The notices precede the answer, so a node stops for another branch before that answer confirms it.
+	if session.detector != nil && session.isDialer && session.isPeerApproved && session.peer.Role == proof.RoleVerifier {
+		session.detector.Follower.acceptAnswer(session.peer.Party, session.peerCheckpoint)
 	}
 	return nil
 }
@@ -107,7 +113,7 @@ func (session *comparison) encodeKeyProof() []byte {
 // acceptKeyProof ends the session unless the peer's key belongs to a node on some chain from the genesis file.
 func (session *comparison) acceptKeyProof(reader *canon.Reader) error {
 	if session.peer = session.conn.Peer(); session.peer.ID != 0 {
-		session.isPeerApproved = true
+		session.isPeerApproved, session.peerParty = true, session.peer.Party
 		return nil
 	}
 	publicKey, changes := session.peer.PublicKey, readKeyChanges(reader)
@@ -118,9 +124,11 @@ func (session *comparison) acceptKeyProof(reader *canon.Reader) error {
 	if err != nil {
 		return err
 	}
-	if _, found := foreign.FindNodeByKey(publicKey); !found {
+	claimed, found := foreign.FindNodeByKey(publicKey)
+	if !found {
 		return fmt.Errorf("%w: its key changes do not lead to key=%s", transport.ErrUnknownPeer, publicKey)
 	}
+	session.peerParty = claimed.Party
 	if extended, err := session.runtime.Endpoint.Membership().Extend(changes); err == nil {
 		if peer, found := extended.FindNodeByKey(publicKey); found {
 			session.peer, session.isPeerApproved = peer, true
@@ -209,7 +217,7 @@ func (session *comparison) acceptBranch(reader *canon.Reader) error {
 func (session *comparison) reportIfForked(height proof.Height, foreign proof.Branch) {
 	evidence, err := session.store.CompareBranch(height, foreign)
 	if err != nil {
-		// That is expected of a branch that a recovery abandoned. The next round delivers the recovery.
+		// That is expected of another branch. The next round delivers its statement.
 		session.runtime.Logger.Debug("a differing checkpoint proves no fork", "peer", session.peer.Name, "error", err)
 	}
 	// Retired log keys can sign anything, so they must not raise an alarm through a retired node key.
@@ -222,7 +230,7 @@ func (comparer *Comparer) listNotices() [][]byte {
 	if comparer.detector == nil {
 		return nil
 	}
-	return comparer.detector.NewReporter().listUnsentNotices()
+	return comparer.detector.NewReporter(proof.Node{}).listUnsentNotices()
 }
 
 func (comparer *Comparer) listKnownNoticeHashes() (hashes []proof.Hash) {
@@ -244,7 +252,8 @@ func (comparer *Comparer) listKnownNoticeHashes() (hashes []proof.Hash) {
 func (session *comparison) encodeNotices() (buffer []byte) {
 	noticeCount := 0
 	for _, notice := range session.listNotices() {
-		if notice[0] == noticeEvidence && !session.isPeerApproved || slices.Contains(session.peerNoticeHashes, sha256.Sum256(notice)) {
+		isWithheld := notice[0] == noticeEvidence && !session.isPeerApproved || notice[0] == noticeAnchor && session.peerParty != session.runtime.Self.Party
+		if isWithheld || slices.Contains(session.peerNoticeHashes, sha256.Sum256(notice)) {
 			continue
 		}
 		if extended := canon.AppendBytes(buffer, notice); len(extended) <= transport.MaxOpenPayloadSize && noticeCount < maxNoticeHashes {
@@ -266,7 +275,7 @@ func (session *comparison) acceptNotices(reader *canon.Reader) error {
 		if !session.detector.allowNotice(noticeSource{session.peer.Party, true}, notice) {
 			return fmt.Errorf("the notices of party=%d exceed %d bytes per second", session.peer.Party, noticeBytesPerSecond)
 		}
-		err := session.detector.acceptNotice(session.peer.Party, notice[0], notice[1:])
+		err := session.detector.acceptNotice(notice[0], notice[1:])
 		if isFirst := session.recordNoticeResult(sha256.Sum256(notice), err == nil); isFirst && err != nil {
 			session.runtime.Logger.Warn("refused a notice", "peer", session.peer.Name, "error", err)
 		}

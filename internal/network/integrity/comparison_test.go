@@ -3,19 +3,15 @@ package integrity
 import (
 	"context"
 	"crypto/sha256"
-	"log/slog"
 	"net"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
-	"github.com/vinterhall/vinterdb/internal/network/node"
-	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
@@ -61,18 +57,12 @@ var (
 func startComparer(t *testing.T, keyName string, store *ledger.Store, peerAddresses map[string]string) *Comparer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	membership, key, logger := store.Membership().Latest(), prooftest.DeriveKey(keyName), slog.New(slog.DiscardHandler)
-	self, _ := membership.FindNodeByKey(proof.GetPublicKey(key))
-	self.Address = listener.Addr().String()
-	endpoint, err := transport.NewEndpoint(transport.Options{PrivateKey: key, Membership: membership, PeerAddresses: peerAddresses})
-	require.NoError(t, err)
-	alarms, err := alarmstore.Open(vfs.NewMem(), "/alarms", logger, time.Now)
-	require.NoError(t, err)
-	runtime := &node.Runtime{Identity: nodeconfig.Identity{Self: self}, Endpoint: endpoint, Alarms: alarms, Logger: logger, FS: vfs.NewMem(), Now: time.Now}
+	detector := openTestDetector(t, prooftest.NewGenesis(3, 1, 3), store, keyName, peerAddresses)
+	detector.runtime.Self.Address = listener.Addr().String()
 	var serving sync.WaitGroup
-	serving.Go(func() { _ = endpoint.Serve(t.Context(), listener) })
+	serving.Go(func() { _ = detector.runtime.Endpoint.Serve(t.Context(), listener) })
 	t.Cleanup(serving.Wait)
-	return NewComparer(&ForkDetector{runtime: runtime, store: store, trust: store.Membership().NewTrust()})
+	return NewComparer(detector)
 }
 
 func TestComparisonProvesAForkDespiteDifferentNodeKeys(t *testing.T) {
@@ -113,7 +103,7 @@ func TestCheckpointOfUnknownLogKeysStartsAComparison(t *testing.T) {
 	running.Go(func() { _ = longer.Run(t.Context()) })
 	t.Cleanup(running.Wait)
 
-	longer.detector.AcceptReport(peer, shorter.detector.NewReporter().BuildReport())
+	longer.detector.AcceptReport(peer, shorter.detector.NewReporter(proof.Node{}).BuildReport())
 	require.Eventually(t, func() bool {
 		return len(listAlarmKinds(longer.detector)) > 0 && len(listAlarmKinds(shorter.detector)) > 0
 	}, 30*time.Second, 10*time.Millisecond)
@@ -171,11 +161,12 @@ func TestKeyOfNoChainGetsNoReply(t *testing.T) {
 	}))
 }
 
-func TestComparisonOffersRecoveriesToAKeyOfAnotherBranch(t *testing.T) {
+func TestComparisonOffersStatementsToAKeyOfAnotherBranch(t *testing.T) {
 	surviving := startComparer(t, "party1-verifier", newComparedLedger(t, "own", 5, removeParty), nil)
 	abandoned := startComparer(t, "rotated", newComparedLedger(t, "foreign", 2, rotateVerifierKey), nil)
-	surviving.detector.addNotice(noticeRecovery, []byte("[]"))
+	surviving.detector.addNotice(noticeStatement, []byte("{}"))
+	surviving.detector.addNotice(noticeAnchor, []byte("{}"))
 	require.NoError(t, abandoned.compareWithPeer(t.Context(), surviving.runtime.Self))
 	require.Equal(t, map[proof.Hash]bool{sha256.Sum256(surviving.listNotices()[0]): false}, abandoned.noticeResults,
-		"the detector got the empty recovery, refused it, and got no evidence")
+		"the detector got the empty statement, refused it, and got neither evidence nor another party's anchor")
 }

@@ -3,6 +3,7 @@ package integrity
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -14,9 +15,11 @@ import (
 
 // A notice is one of these bytes and then JSON.
 const (
-	noticeEvidence           byte = 1 // a proof.Evidence
-	noticeRecovery           byte = 2 // a Recovery's Chain, for nodes that do not know the next kind
-	noticeAuthorizedRecovery byte = 3 // a Recovery
+	noticeEvidence byte = 1 // a proof.Evidence
+	// The previous release offers its fork recoveries in these two kinds. They move no node of this one.
+	noticeRecovery, noticeAuthorizedRecovery byte = 2, 3
+	noticeStatement                          byte = 4 // a proof.StatementProof of a later branch than the first
+	noticeAnchor                             byte = 5 // an anchor.Anchor, for the nodes of its party only
 
 	maxNoticesPerReport = 4
 	maxDocumentBytes    = 16 << 20
@@ -60,12 +63,15 @@ func ReadReport(reader *canon.Reader) Report {
 // for concurrent use.
 type Reporter struct {
 	detector        *ForkDetector
+	isSibling       bool
 	sentCheckpoint  *proof.Checkpoint
 	sentNoticeCount int
 }
 
-// NewReporter returns the Reporter of a new connection.
-func (detector *ForkDetector) NewReporter() *Reporter { return &Reporter{detector: detector} }
+// NewReporter returns the Reporter of a new connection to peer.
+func (detector *ForkDetector) NewReporter(peer proof.Node) *Reporter {
+	return &Reporter{detector: detector, isSibling: peer.Party == detector.runtime.Self.Party}
+}
 
 func (reporter *Reporter) listUnsentNotices() [][]byte {
 	reporter.detector.mutex.Lock()
@@ -84,7 +90,7 @@ func (reporter *Reporter) BuildReport() Report {
 	notices = notices[:min(len(notices), maxNoticesPerReport)]
 	reporter.sentNoticeCount += len(notices)
 	reporter.sentCheckpoint = reporter.detector.store.NewestCheckpoint()
-	return Report{reporter.sentCheckpoint, notices}
+	return Report{reporter.sentCheckpoint, slices.DeleteFunc(slices.Clone(notices), func(notice []byte) bool { return notice[0] == noticeAnchor && !reporter.isSibling })}
 }
 
 // addNotice requires detector.mutex.
@@ -103,7 +109,7 @@ func (detector *ForkDetector) AcceptReport(peer proof.Node, report Report) (isAh
 		if !detector.allowNotice(noticeSource{party: peer.Party}, notice) {
 			continue
 		}
-		if err := detector.acceptNotice(peer.Party, notice[0], notice[1:]); err != nil {
+		if err := detector.acceptNotice(notice[0], notice[1:]); err != nil {
 			detector.runtime.Logger.Warn("refused a notice", "peer", peer.Name, "error", err)
 		}
 	}
@@ -140,7 +146,7 @@ func (detector *ForkDetector) CheckCheckpoint(checkpoint *proof.Checkpoint) (isA
 	return checkpoint.Height > 0 && errors.Is(err, ledger.ErrNotFound), errors.Is(err, proof.ErrInvalid)
 }
 
-func (detector *ForkDetector) acceptNotice(sender proof.PartyID, kind byte, content []byte) error {
+func (detector *ForkDetector) acceptNotice(kind byte, content []byte) error {
 	switch kind {
 	case noticeEvidence:
 		evidence, err := proof.ParseDocument[proof.Evidence](content)
@@ -149,7 +155,15 @@ func (detector *ForkDetector) acceptNotice(sender proof.PartyID, kind byte, cont
 		}
 		return err
 	case noticeRecovery, noticeAuthorizedRecovery:
-		return detector.acceptRecoveryNotice(sender, kind, content)
+		return nil
+	case noticeStatement:
+		statement, err := proof.ParseDocument[proof.StatementProof](content)
+		if err != nil {
+			return err
+		}
+		return detector.Follower.acceptStatement(statement)
+	case noticeAnchor:
+		return detector.Follower.acceptAnchor(content)
 	}
 	return fmt.Errorf("unknown notice kind=%d", kind)
 }

@@ -5,7 +5,6 @@ package integrity
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -22,38 +21,32 @@ import (
 // catchUpCheckInterval is how often a forked node checks whether it has caught up.
 const catchUpCheckInterval = 100 * time.Millisecond
 
-// ForkDetector holds the evidence and the fork recovery that a party node knows. Both authenticate
+// ForkDetector holds the evidence that a party node knows, and the notices for its peers. Those authenticate
 // themselves, so it accepts them from anyone. It is safe for concurrent use.
 type ForkDetector struct {
+	Follower *Follower
+
 	runtime *node.Runtime
 	store   *ledger.Store
 	trust   *proof.Trust
 	changes notify.Signal
 	verdict atomic.Pointer[forkVerdict]
 
-	// recoveryMutex serializes the decisions on recoveries, which may read the ledger. Lock it before mutex.
-	recoveryMutex sync.Mutex
-	// recovery is the newest accepted one, or nil. Reading it requires either mutex, and replacing it both.
-	recovery *verifiedRecovery
-
 	mutex       sync.Mutex
 	findings    []*proof.Finding
 	provenForks []provenFork
 	// forkedEpoch is the epoch in which this node stays forked whatever happens to the log keys, or 0.
 	forkedEpoch proof.Epoch
-	// notices holds the recovery and each unsettled finding's evidence, encoded for peers. It only grows.
-	notices           [][]byte
-	isRestartRequired bool
-	refusals          map[proof.PartyID]*refusal
-	refusalAdded      notify.Signal
+	// notices holds the follower's documents and each unsettled finding's evidence, encoded for peers. It only grows.
+	notices [][]byte
 
 	noticeLimiters sync.Map // of noticeSource to *rate.Limiter
 }
 
-// OpenForkDetector loads the stored evidence, acknowledged or not, and completes a pending fork recovery,
-// for which it may wait for a peer. Call it before anything else reads or appends to store.
+// OpenForkDetector loads the stored evidence, acknowledged or not, and moves the ledger to the branch of
+// the node's anchor, for which it may wait for a peer. Call it before anything else reads or appends to store.
 //
-// If the recovery abandons batches, discardAbove must durably discard everything that the node has
+// If that abandons batches, discardAbove must durably discard everything that the node has
 // derived from the batches above height. It runs before the ledger changes, and again after a crash.
 func OpenForkDetector(ctx context.Context, runtime *node.Runtime, store *ledger.Store, discardAbove func(height proof.Height) error) (*ForkDetector, error) {
 	detector, err := loadForkDetector(ctx, runtime, store, discardAbove)
@@ -65,13 +58,21 @@ func OpenForkDetector(ctx context.Context, runtime *node.Runtime, store *ledger.
 
 func loadForkDetector(ctx context.Context, runtime *node.Runtime, store *ledger.Store, discardAbove func(proof.Height) error) (*ForkDetector, error) {
 	detector := &ForkDetector{runtime: runtime, store: store, trust: store.Membership().NewTrust()}
-	runtime.Endpoint.SetMembership(store.Membership().Latest())
-	err := errors.Join(detector.loadForkedEpoch(), detector.loadRecovery())
+	detector.Follower = newFollower(runtime, store, func(kind byte, content []byte) {
+		detector.mutex.Lock()
+		defer detector.mutex.Unlock()
+		detector.addNotice(kind, content)
+	})
+	err := detector.loadForkedEpoch()
+	if target, isNeeded := detector.Follower.machine.GetRollbackTarget(); isNeeded && err == nil {
+		runtime.Endpoint.ResetMembership(detector.Follower.machine.GetMembership())
+		err = detector.rollBackLedger(ctx, target, discardAbove)
+	}
 	if err == nil {
-		err = detector.resumeRecovery(ctx, discardAbove)
+		err = detector.Follower.start()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("recover from a fork: %w", err)
+		return nil, fmt.Errorf("move to the anchor's branch: %w", err)
 	}
 	for _, alarm := range runtime.Alarms.List() {
 		if !HasEvidence(alarm) {
@@ -117,17 +118,12 @@ func (detector *ForkDetector) addFinding(finding *proof.Finding, evidence []byte
 	}
 }
 
-// Run returns node.ErrRestart once a fork recovery has been accepted, so that OpenForkDetector applies it.
+// Run makes the verdict on a fork final, until ctx ends.
 // isCaughtUp reports whether the ledger has every batch that the log's leader has recently confirmed.
 func (detector *ForkDetector) Run(ctx context.Context, isCaughtUp func() bool) error {
 	for {
 		changed := detector.Changed()
 		detector.confirmFork(isCaughtUp)
-		if err := detector.CheckRestart(); err != nil {
-			// The delay lets the reply to the operator's request leave before the HTTP server stops.
-			_ = notify.Sleep(ctx, restartDelay)
-			return err
-		}
 		var nextCheck <-chan time.Time
 		if detector.IsForked() {
 			nextCheck = time.After(catchUpCheckInterval)
@@ -141,17 +137,7 @@ func (detector *ForkDetector) Run(ctx context.Context, isCaughtUp func() bool) e
 	}
 }
 
-// CheckRestart returns node.ErrRestart if the detector has accepted a recovery that only a restart applies.
-func (detector *ForkDetector) CheckRestart() error {
-	detector.mutex.Lock()
-	defer detector.mutex.Unlock()
-	if !detector.isRestartRequired {
-		return nil
-	}
-	return fmt.Errorf("%w: a quorum approved the recovery into epoch %d", node.ErrRestart, detector.recovery.membership.Epoch)
-}
-
-// Changed returns a channel that is closed when the detector next accepts evidence or a recovery.
+// Changed returns a channel that is closed when the detector next has a new notice.
 func (detector *ForkDetector) Changed() <-chan struct{} { return detector.changes.Changed() }
 
 // isSignedByLog reports whether finding rests on checkpoints that the log nodes of membership signed. A signer may
@@ -182,8 +168,8 @@ func (detector *ForkDetector) ReportEvidence(evidence *proof.Evidence) {
 	}
 }
 
-// AcceptEvidence verifies evidence and returns what it proves. Unless that is already known or a recovery
-// has settled it, it raises a durable alarm and offers the evidence to peers.
+// AcceptEvidence verifies evidence and returns what it proves. Unless that is already known or a change of
+// branch has settled it, it raises a durable alarm and offers the evidence to peers.
 func (detector *ForkDetector) AcceptEvidence(evidence *proof.Evidence) (*proof.Finding, error) {
 	return detector.recordEvidence(evidence, false)
 }

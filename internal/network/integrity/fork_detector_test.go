@@ -2,15 +2,20 @@ package integrity
 
 import (
 	"log/slog"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/anchor"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -23,27 +28,36 @@ func newTestForkDetector(t testing.TB, body string, batchCount int) *ForkDetecto
 }
 
 func newDetectorFromGenesis(t testing.TB, genesis *proof.Genesis, body string, batchCount int) *ForkDetector {
-	store, logger := ledgertest.OpenStore(t, genesis), slog.New(slog.DiscardHandler)
+	store := ledgertest.OpenStore(t, genesis)
 	for range batchCount {
 		ledgertest.CommitBatch(t, store, nil, []byte(body))
 	}
-	endpoint, err := transport.NewEndpoint(transport.Options{PrivateKey: prooftest.DeriveKey("party1-verifier"), Membership: store.Membership().Latest()})
+	return openTestDetector(t, genesis, store, "party1-verifier", nil)
+}
+
+func openTestDetector(t testing.TB, genesis *proof.Genesis, store *ledger.Store, keyName string, peerAddresses map[string]string) *ForkDetector {
+	chain, key, logger := anchor.GetChain(store.Membership()), prooftest.DeriveKey(keyName), slog.New(slog.DiscardHandler)
+	endpoint, err := transport.NewEndpoint(transport.Options{PrivateKey: key, Membership: chain.Membership, PeerAddresses: peerAddresses})
 	require.NoError(t, err)
 	alarms, err := alarmstore.Open(vfs.NewMem(), "/alarms", logger, time.Now)
 	require.NoError(t, err)
 	runtime := &node.Runtime{Endpoint: endpoint, Alarms: alarms, Logger: logger, FS: vfs.NewMem(), Now: time.Now}
-	runtime.Self, _ = store.Membership().Latest().FindNodeByName("party1-verifier")
-	runtime.PartyName = "party1"
-	return &ForkDetector{runtime: runtime, store: store, trust: store.Membership().NewTrust()}
+	runtime.Config = nodeconfig.Config{KeyFile: filepath.Join(t.TempDir(), "key"), DataDirectory: "/data", Machine: nodeconfig.Machine{FS: runtime.FS}}
+	require.NoError(t, durable.MakeDirectory(runtime.FS, "/data"))
+	runtime.Identity = nodeconfig.Identity{Genesis: genesis, Knowledge: anchor.Knowledge{Chain: chain}, KeyCreatedAt: proof.NewTimestamp(time.Now())}
+	runtime.Self, _ = chain.Membership.FindNodeByKey(proof.GetPublicKey(key))
+	detector, err := loadForkDetector(t.Context(), runtime, store, nil)
+	require.NoError(t, err)
+	return detector
 }
 
 func TestForkStopsWritesOnBothBranchesDespiteAcknowledgement(t *testing.T) {
 	longer, shorter := newTestForkDetector(t, "one", 5), newTestForkDetector(t, "other", 3)
-	require.True(t, shorter.AcceptReport(proof.Node{}, longer.NewReporter().BuildReport()))
+	require.True(t, shorter.AcceptReport(proof.Node{}, longer.NewReporter(proof.Node{}).BuildReport()))
 	require.False(t, shorter.IsForked())
 	for range 2 {
-		longer.AcceptReport(proof.Node{}, shorter.NewReporter().BuildReport())
-		shorter.AcceptReport(proof.Node{}, longer.NewReporter().BuildReport())
+		longer.AcceptReport(proof.Node{}, shorter.NewReporter(proof.Node{}).BuildReport())
+		shorter.AcceptReport(proof.Node{}, longer.NewReporter(proof.Node{}).BuildReport())
 	}
 	for _, detector := range []*ForkDetector{longer, shorter} {
 		alarms := detector.runtime.Alarms.List()
@@ -82,7 +96,8 @@ func FuzzAcceptReport(f *testing.F) {
 	f.Add(Report{Checkpoint: detector.store.Checkpoint()}.Append(nil))
 	f.Add(Report{&forged, [][]byte{
 		append([]byte{noticeEvidence}, `{"type":"evidence","version":1,"fork":{}}`...),
-		append([]byte{noticeRecovery}, `[{"epoch":1,"sequence":1,"action":{"recover_fork":{"surviving_height":1}}}]`...),
+		append([]byte{noticeStatement}, `{"epoch":2,"key_changes":[{"epoch":1,"sequence":1,"action":{"change_branch":{"surviving_height":1}}}]}`...),
+		append([]byte{noticeAnchor}, `{"type":"anchor","version":1,"party":1,"issued_at":1}`...),
 	}}.Append(nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		reader := canon.NewReader(payload)
@@ -90,6 +105,6 @@ func FuzzAcceptReport(f *testing.F) {
 			detector.AcceptReport(proof.Node{}, report)
 		}
 		require.Empty(t, detector.runtime.Alarms.List())
-		require.False(t, detector.IsForked() || detector.isRestartRequired)
+		require.False(t, detector.IsForked() || detector.Follower.GetState() != anchor.Following)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/network/anchor"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
@@ -74,7 +75,7 @@ func (detector *ForkDetector) wasSignerReplacedAfterProof(membership *proof.Memb
 
 // confirmFork makes the verdict final if the node is caught up, because the log can backdate a later replacement.
 func (detector *ForkDetector) confirmFork(isCaughtUp func() bool) {
-	if !detector.IsForked() || !isCaughtUp() {
+	if !detector.IsForked() || !isCaughtUp() || detector.Follower.GetState() == anchor.Unconfirmed {
 		return
 	}
 	detector.mutex.Lock()
@@ -98,7 +99,7 @@ func (detector *ForkDetector) saveForkedEpoch(epoch proof.Epoch) error {
 	return forkedEpochFormat.WriteFile(detector.runtime.FS, detector.runtime.GetDataPath(forkedEpochFileName), canon.AppendUvarint(nil, epoch))
 }
 
-// clearForkedEpoch is for a recovery that supersedes another, and so starts an epoch with the same number.
+// clearForkedEpoch precedes a rollback, because two branches can share an epoch. The stored evidence then decides again.
 func (detector *ForkDetector) clearForkedEpoch() error {
 	if detector.forkedEpoch == 0 {
 		return nil
@@ -118,23 +119,16 @@ func (detector *ForkDetector) loadForkedEpoch() error {
 	return reader.Finish()
 }
 
-// isSettled reports whether finding accuses a log that a recovery has replaced. It requires detector.mutex.
+// isSettled reports whether finding accuses the log of another branch than that of membership.
 func (detector *ForkDetector) isSettled(finding *proof.Finding, membership *proof.Membership) bool {
-	return finding.AccusedParty == "" && slices.ContainsFunc(finding.Checkpoints, func(checkpoint proof.Checkpoint) bool {
-		return detector.isFromReplacedLog(&checkpoint, membership)
+	return finding.AccusedParty == "" && slices.ContainsFunc(finding.CheckpointProofs, func(checkpoint *proof.CheckpointProof) bool {
+		signing, err := detector.trust.ResolveKeys(checkpoint.KeyChanges)
+		return err == nil && signing.GetBranchID() != membership.GetBranchID()
 	})
 }
 
-// IsLogReplaced reports whether the ledger holds a recovery that replaced the log of an authentic checkpoint.
-func (detector *ForkDetector) IsLogReplaced(checkpoint *proof.Checkpoint) bool {
-	detector.mutex.Lock()
-	defer detector.mutex.Unlock()
-	recorded := detector.store.Membership().Latest()
-	return checkpoint.Epoch < recorded.Epoch || detector.recovery != nil && detector.recovery.isAppliedIn(recorded) && detector.isFromReplacedLog(checkpoint, recorded)
-}
-
-// isFromReplacedLog requires detector.mutex.
-func (detector *ForkDetector) isFromReplacedLog(checkpoint *proof.Checkpoint, membership *proof.Membership) bool {
-	return checkpoint.Epoch < membership.Epoch || detector.recovery != nil && checkpoint.Verify(membership) != nil &&
-		slices.ContainsFunc(detector.recovery.superseded, func(superseded *proof.Membership) bool { return checkpoint.Verify(superseded) == nil })
+// IsLogReplaced reports whether the ledger holds a change of branch that an authentic checkpoint's branch lacks.
+func (detector *ForkDetector) IsLogReplaced(checkpoint *proof.CheckpointProof) bool {
+	signing, err := detector.trust.ResolveKeys(checkpoint.KeyChanges)
+	return err == nil && !signing.DescendsFrom(detector.store.Membership().Latest().GetBranchID())
 }

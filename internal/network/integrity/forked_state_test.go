@@ -29,16 +29,15 @@ func TestOnlyARecoveryEndsAProvenFork(t *testing.T) {
 		require.True(t, restartDetector(t, detector).IsForked())
 		require.True(t, detector.IsForked())
 
-		require.NoError(t, submitRecovery(t, detector, approveRecovery(t, detector, 100)))
+		installAnchor(detector, signRecovery(t, detector, 100))
 		require.False(t, restartDetector(t, detector).IsForked())
 	}
 }
 
 func TestSettledForkRaisesNoAlarmAtOtherNodes(t *testing.T) {
 	forked, empty := newForkedDetector(t), newTestForkDetector(t, "one", 0)
-	require.NoError(t, submitRecovery(t, forked, authorizeRecovery(approveRecovery(t, forked, 100), time.Hour, nil, "party1", "party2")))
-	sendNotices(restartDetector(t, forked), empty)
-	require.True(t, empty.isRestartRequired)
-	sendNotices(forked, restartDetector(t, empty))
+	installAnchor(empty, signRecovery(t, forked, 100))
+	empty = restartDetector(t, empty)
+	sendNotices(forked, empty)
 	require.Empty(t, listAlarmKinds(empty))
 }

@@ -13,18 +13,6 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// RecoveryPath is the HTTP endpoint that takes a RecoveryRequest. GET returns the Recovery that the node has
-// accepted and its ledger has yet to reach, or null.
-const RecoveryPath = "/v1/fork-recovery"
-
-// RecoveryRequest is an approved recover_fork change.
-type RecoveryRequest struct {
-	proof.ConfigChange
-	// EarlierChanges holds the quorum's chain before the change. It defaults to that of the node's ledger.
-	EarlierChanges proof.KeyChanges `json:"earlier_changes,omitempty"`
-	Authorization  *Authorization   `json:"authorization,omitempty"`
-}
-
 func (detector *ForkDetector) registerEndpoints() {
 	detector.runtime.HandleHTTP("POST /v1/evidence", httpapi.ScopeAudit, NewDocumentHandler(func(content []byte) (any, error) {
 		evidence, err := proof.ParseDocument[proof.Evidence](content)
@@ -33,42 +21,8 @@ func (detector *ForkDetector) registerEndpoints() {
 		}
 		return detector.recordEvidence(evidence, true)
 	}))
-	detector.runtime.HandleHTTP("POST "+RecoveryPath, httpapi.ScopeAdmin, NewDocumentHandler(detector.acceptRecoveryRequest))
-	detector.runtime.HandleHTTP("GET "+RecoveryPath, httpapi.ScopeStatus, http.HandlerFunc(detector.servePendingRecovery))
 	detector.runtime.HandleHTTP("GET /v1/branches", httpapi.ScopeStatus, http.HandlerFunc(detector.serveBranches))
 	detector.runtime.HandleHTTP("GET /v1/branches/{id}/transactions", httpapi.ScopeAdmin, http.HandlerFunc(detector.serveBranches))
-}
-
-// acceptRecoveryRequest verifies and stores a recovery, and offers it to peers. Run then restarts the node on the
-// surviving branch. A known recovery is accepted again.
-func (detector *ForkDetector) acceptRecoveryRequest(content []byte) (any, error) {
-	var request RecoveryRequest
-	if err := proof.UnmarshalStrict(content, &request); err != nil {
-		return nil, err
-	}
-	chain := request.EarlierChanges
-	if chain == nil {
-		for _, applied := range detector.store.Membership().Changes() {
-			if applied.Change.Action.SetPartyNodes == nil && applied.Change.Sequence < request.Sequence {
-				chain = append(chain, *applied.Change)
-			}
-		}
-	}
-	recovery, err := verifyRecovery(detector.trust, Recovery{Chain: append(chain, request.ConfigChange), Authorization: request.Authorization})
-	if err != nil {
-		return nil, err
-	}
-	return map[string]proof.Epoch{"epoch": recovery.membership.Epoch}, detector.acceptRecovery(recovery)
-}
-
-func (detector *ForkDetector) servePendingRecovery(response http.ResponseWriter, _ *http.Request) {
-	var pending *Recovery
-	detector.recoveryMutex.Lock()
-	if detector.isRecoveryPending() {
-		pending = &detector.recovery.Recovery
-	}
-	detector.recoveryMutex.Unlock()
-	httpapi.WriteJSON(response, http.StatusOK, pending)
 }
 
 // NewDocumentHandler returns a handler that passes the request body, up to 16 MiB, to process and

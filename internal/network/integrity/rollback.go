@@ -5,52 +5,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/anchor"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// ErrForkPruned means that the ledger leaves the surviving branch within its pruned batches. The node must start with a new ledger.
-var ErrForkPruned = errors.New("the fork is older than the retained batches")
+// ErrLedgerUnusable means that the ledger cannot return to the last common height, because that is pruned or damaged.
+// The abandoned batches are saved, and the node must start with a new ledger.
+var ErrLedgerUnusable = errors.New("the ledger cannot be rolled back")
 
-// resumeRecovery makes the ledger a prefix of the surviving branch, unless it is already in the new
-// epoch or that branch lacks this node's party. Every step can be repeated after a crash.
-func (detector *ForkDetector) resumeRecovery(ctx context.Context, discardAbove func(proof.Height) error) error {
-	recovery, endpoint := detector.recovery, detector.runtime.Endpoint
-	if !detector.isRecoveryPending() {
-		if recovery != nil && recovery.supersedesMembership(endpoint.Membership()) {
-			// The node's membership file is from the superseded branch.
-			endpoint.ResetMembership(detector.store.Membership().Latest())
-		}
-		return nil
-	}
-	if !recovery.isAppliedIn(endpoint.Membership()) {
-		// From here on the node dials the new log nodes and refuses checkpoints of the old epoch. The abandoned
-		// changes must not count, or the endpoint would ignore as many changes of the new epoch.
-		provisional := *detector.deriveRecoveredMembership(recovery)
-		provisional.Sequence = 0
-		if !detector.isPartyIn(&provisional) {
-			// The ledger stays as it is, and its membership must not replace this one.
-			provisional.Sequence = detector.store.Membership().Latest().Sequence + 1
-			endpoint.SetExtraPeers(endpoint.ListPartyNodes(detector.runtime.Self.Party))
-		}
-		endpoint.ResetMembership(&provisional)
-	}
-	if !detector.isPartyIn(endpoint.Membership()) {
-		// No member serves the surviving branch to this node, so it keeps its ledger and becomes stale.
-		return detector.reportAbandonedLedger(recovery)
-	}
-	if err := detector.clearForkedEpoch(); err != nil {
-		return err
-	}
+// rollBackLedger makes the ledger a prefix of the one that has target. Every step can be repeated after a crash.
+func (detector *ForkDetector) rollBackLedger(ctx context.Context, target anchor.Position, discardAbove func(proof.Height) error) error {
 	for {
-		err := detector.abandonBranch(ctx, recovery.change.Action.GetBranchChange(), discardAbove)
+		err := detector.abandonBranch(ctx, target, discardAbove)
 		if !errors.Is(err, archive.ErrUnavailable) {
 			return err
 		}
@@ -61,31 +34,12 @@ func (detector *ForkDetector) resumeRecovery(ctx context.Context, discardAbove f
 	}
 }
 
-// isPartyIn also compares the name, because two branches can give one ID to different parties.
-func (detector *ForkDetector) isPartyIn(membership *proof.Membership) bool {
-	party, found := membership.FindParty(detector.runtime.Self.Party)
-	return found && party.Name == detector.runtime.PartyName
-}
-
-// reportAbandonedLedger raises an alarm if the ledger is known not to be a prefix of the surviving branch.
-func (detector *ForkDetector) reportAbandonedLedger(recovery *verifiedRecovery) error {
-	store, surviving := detector.store, recovery.change.Action.GetBranchChange()
-	if store.Height() < surviving.SurvivingHeight && recovery.continuesMembership(store.Membership().Latest()) {
-		return nil
-	}
-	if root, err := store.RootAt(store.Height()); err != nil || root == surviving.SurvivingRoot {
+func (detector *ForkDetector) abandonBranch(ctx context.Context, target anchor.Position, discardAbove func(proof.Height) error) error {
+	commonHeight, isExact, err := detector.findCommonHeight(ctx, target)
+	if err != nil || commonHeight == detector.store.Height() {
 		return err
 	}
-	return detector.runtime.Alarms.Raise(alarmstore.Alarm{
-		Kind: alarmstore.KindConflictingRecovery, Subject: "recovery " + recovery.getHash().String(), Height: surviving.SurvivingHeight,
-		Message: fmt.Sprintf("The recovery %s abandoned batches of this node's ledger, and party %s is not a member of the surviving branch. "+
-			"The node keeps its ledger and stays stale.", recovery.getHash(), detector.runtime.PartyName),
-	}, nil)
-}
-
-func (detector *ForkDetector) abandonBranch(ctx context.Context, recovery *proof.ForkRecovery, discardAbove func(proof.Height) error) error {
-	commonHeight, err := detector.findCommonHeight(ctx, recovery)
-	if err != nil || commonHeight == detector.store.Height() {
+	if err := detector.clearForkedEpoch(); err != nil {
 		return err
 	}
 	detector.runtime.Logger.Warn("abandoning a branch", "first_height", commonHeight+1, "last_height", detector.store.Height())
@@ -96,40 +50,16 @@ func (detector *ForkDetector) abandonBranch(ctx context.Context, recovery *proof
 	if err := detector.reportAbandonedNodeChanges(commonHeight); err != nil {
 		return err
 	}
-	if commonHeight < detector.store.PrunedHeight() {
-		return cmp.Or(discardAbove(0), ErrForkPruned)
+	if !isExact {
+		return cmp.Or(discardAbove(0), ErrLedgerUnusable)
 	}
-	if err := detector.repairCommonBatch(ctx, recovery, commonHeight); err != nil {
+	if err := detector.repairCommonBatch(ctx, target, commonHeight); err != nil {
 		return err
 	}
 	if err := discardAbove(commonHeight); err != nil {
 		return err
 	}
 	return detector.store.Rewind(commonHeight)
-}
-
-// deriveRecoveredMembership applies recovery to the newest local membership that it continues, which keeps
-// the parties' own key rotations.
-func (detector *ForkDetector) deriveRecoveredMembership(recovery *verifiedRecovery) *proof.Membership {
-	bases := []*proof.Membership{detector.runtime.Endpoint.Membership()}
-	for _, applied := range slices.Backward(detector.store.Membership().Changes()) {
-		bases = append(bases, applied.Membership)
-	}
-	for _, membership := range bases {
-		if !recovery.continuesMembership(membership) {
-			continue
-		}
-		var err error
-		for index := 0; index < len(recovery.Chain) && err == nil; index++ {
-			if !membership.HasApplied(&recovery.Chain[index]) {
-				membership, err = membership.Apply(&recovery.Chain[index])
-			}
-		}
-		if err == nil {
-			return membership
-		}
-	}
-	return recovery.membership
 }
 
 // reportAbandonedNodeChanges raises an alarm if this party changed its nodes above commonHeight, because
@@ -148,19 +78,23 @@ func (detector *ForkDetector) reportAbandonedNodeChanges(commonHeight proof.Heig
 	return nil
 }
 
-// findCommonHeight returns the length of the common prefix of the ledger and the surviving branch. A result
-// below the pruned height is only an upper bound.
-func (detector *ForkDetector) findCommonHeight(ctx context.Context, recovery *proof.ForkRecovery) (proof.Height, error) {
-	if root, err := detector.store.RootAt(recovery.SurvivingHeight); err == nil && root == recovery.SurvivingRoot {
-		return recovery.SurvivingHeight, nil
+// findCommonHeight returns the length of the common prefix of the ledger and the surviving branch. It is not
+// exact if the ledger has pruned that height or cannot read a root near it.
+func (detector *ForkDetector) findCommonHeight(ctx context.Context, target anchor.Position) (_ proof.Height, isExact bool, _ error) {
+	if root, err := detector.store.RootAt(target.Height); err == nil && root == target.LogRoot {
+		return target.Height, target.Height >= detector.store.PrunedHeight(), nil
 	}
-	lower, upper := max(detector.store.PrunedHeight(), 1)-1, min(detector.store.Height(), recovery.SurvivingHeight)
+	lower, upper := max(detector.store.PrunedHeight(), 1)-1, min(detector.store.Height(), target.Height)
+	isDamaged := false
 	bisectHeights := func(fetcher relay.Fetcher) error {
 		for lower < upper {
 			height := upper - (upper-lower)/2
 			survivingRoot, fetchErr := fetcher.FetchRoot(height)
 			ownRoot, readErr := detector.store.RootAt(height)
 			switch err := errors.Join(fetchErr, readErr); {
+			case errors.Is(readErr, durable.ErrCorrupt): // No peer serves the abandoned batches from which a repair would derive it.
+				isDamaged = true
+				return raiseLedgerAlarm(detector.runtime, height, readErr)
 			case err != nil:
 				return err
 			case survivingRoot == ownRoot:
@@ -172,16 +106,16 @@ func (detector *ForkDetector) findCommonHeight(ctx context.Context, recovery *pr
 		return nil
 	}
 	if lower < upper {
-		if err := detector.fetchFromSurvivingBranch(ctx, recovery, bisectHeights); err != nil {
-			return 0, err
+		if err := detector.fetchFromSurvivingBranch(ctx, target, bisectHeights); err != nil {
+			return 0, false, err
 		}
 	}
-	return lower, nil
+	return lower, !isDamaged && lower >= detector.store.PrunedHeight(), nil
 }
 
 // fetchFromSurvivingBranch repeats use until it succeeds with some peer or ctx ends.
-func (detector *ForkDetector) fetchFromSurvivingBranch(ctx context.Context, recovery *proof.ForkRecovery, use func(relay.Fetcher) error) error {
-	head := proof.LogHead{Height: recovery.SurvivingHeight, Root: recovery.SurvivingRoot}
+func (detector *ForkDetector) fetchFromSurvivingBranch(ctx context.Context, target anchor.Position, use func(relay.Fetcher) error) error {
+	head := proof.LogHead{Height: target.Height, Root: target.LogRoot}
 	for {
 		err := fetchFromAnyPeer(ctx, detector.runtime, head, use)
 		if err == nil {
@@ -196,7 +130,7 @@ func (detector *ForkDetector) fetchFromSurvivingBranch(ctx context.Context, reco
 
 // repairCommonBatch replaces the batch at height if its header is damaged, because Rewind needs that header. The scrub
 // cannot do so: peers no longer prove batches under this node's checkpoint.
-func (detector *ForkDetector) repairCommonBatch(ctx context.Context, recovery *proof.ForkRecovery, height proof.Height) error {
+func (detector *ForkDetector) repairCommonBatch(ctx context.Context, target anchor.Position, height proof.Height) error {
 	store, checkpoint := detector.store, detector.store.Checkpoint()
 	if height == 0 {
 		return nil
@@ -210,7 +144,7 @@ func (detector *ForkDetector) repairCommonBatch(ctx context.Context, recovery *p
 		return err
 	}
 	var batch *proof.Batch
-	err = detector.fetchFromSurvivingBranch(ctx, recovery, func(fetcher relay.Fetcher) (err error) {
+	err = detector.fetchFromSurvivingBranch(ctx, target, func(fetcher relay.Fetcher) (err error) {
 		batch, _, err = fetcher.FetchBatch(height)
 		return err
 	})

@@ -3,7 +3,6 @@ package integrity
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
@@ -21,7 +20,7 @@ func SurveyBranches(ctx context.Context, endpoint *transport.Endpoint, keyProof 
 	heads := map[proof.Node]proof.LogHead{}
 	for peer := range endpoint.Membership().Nodes() {
 		polls.Go(func() {
-			checkpoint, _, err := fetchCheckpointProof(comparisonContext, endpoint, peer, keyProof)
+			checkpoint, err := fetchCheckpointProof(comparisonContext, endpoint, peer, keyProof)
 			if err != nil || checkpoint == nil {
 				return
 			}
@@ -32,7 +31,7 @@ func SurveyBranches(ctx context.Context, endpoint *transport.Endpoint, keyProof 
 			}
 		})
 	}
-	// Nodes of a release without comparisons answer only this survey.
+	// A log node that needs a tunnel answers only this survey.
 	survey := relay.SurveyCheckpoints(ctx, endpoint, signing)
 	polls.Wait()
 	for peer, head := range heads {
@@ -43,55 +42,8 @@ func SurveyBranches(ctx context.Context, endpoint *transport.Endpoint, keyProof 
 	return survey
 }
 
-// IsRecoveryFollowed reports whether a reachable party node accepts the endpoint's key, and has a checkpoint of the epoch
-// that a recovery started. The endpoint's membership must be the result of that recovery.
-func IsRecoveryFollowed(ctx context.Context, endpoint *transport.Endpoint, trust *proof.Trust) bool {
-	comparisonContext, cancel := context.WithTimeout(ctx, 2*roundTimeout)
-	defer cancel()
-	recovered := endpoint.Membership()
-	var isFollowed atomic.Bool
-	var polls sync.WaitGroup
-	for peer := range recovered.Nodes() {
-		polls.Go(func() {
-			// A rebuilt log node has checkpoints even if the recovery was never submitted.
-			checkpoint, isPartyNode, err := fetchCheckpointProof(comparisonContext, endpoint, peer, nil)
-			if err != nil || checkpoint == nil || !isPartyNode || checkpoint.Epoch != recovered.Epoch {
-				return
-			}
-			signing, err := trust.ResolveKeys(checkpoint.KeyChanges)
-			if err != nil || !signing.HasQuorumHash(recovered.GetQuorumHash()) || checkpoint.Verify(signing) != nil {
-				return
-			}
-			// Unlike a comparison, the relay service refuses a key that was retired after the recovery.
-			if endpoint.CallAnyKey(comparisonContext, peer, relay.ServiceName, func(context.Context, *transport.Conn) error { return nil }) == nil {
-				isFollowed.Store(true)
-			}
-		})
-	}
-	// Nodes of a release without comparisons answer only this survey.
-	survey := relay.SurveyCheckpoints(ctx, endpoint, recovered)
-	polls.Wait()
-	return isFollowed.Load() || survey.PartyCount > 0
-}
-
-// isPartyNodeKey reports whether publicKey is a party node's in membership, extended by the encoded keyProof.
-func isPartyNodeKey(membership *proof.Membership, keyProof []byte, publicKey proof.PublicKey) bool {
-	reader := canon.NewReader(keyProof)
-	changes := readKeyChanges(&reader)
-	if reader.Finish() != nil {
-		return false
-	}
-	extended, err := membership.Extend(changes)
-	if err != nil {
-		return false
-	}
-	member, found := extended.FindNodeByKey(publicKey)
-	return found && member.Role != proof.RoleLog
-}
-
 // fetchCheckpointProof runs the first two rounds of a comparison as a node without a ledger. The checkpoint is unverified.
-// isPartyNode is set if the peer proved that its key is a party node's.
-func fetchCheckpointProof(ctx context.Context, endpoint *transport.Endpoint, peer proof.Node, keyProof proof.KeyChanges) (_ *proof.CheckpointProof, isPartyNode bool, _ error) {
+func fetchCheckpointProof(ctx context.Context, endpoint *transport.Endpoint, peer proof.Node, keyProof proof.KeyChanges) (*proof.CheckpointProof, error) {
 	session := &comparison{Comparer: &Comparer{}}
 	err := endpoint.CallOpen(ctx, peer, comparisonService, func(_ context.Context, conn *transport.Conn) (err error) {
 		session.conn = conn
@@ -104,8 +56,7 @@ func fetchCheckpointProof(ctx context.Context, endpoint *transport.Endpoint, pee
 				return err
 			}
 		}
-		isPartyNode = isPartyNodeKey(endpoint.Membership(), replies[0], conn.Peer().PublicKey)
 		return session.acceptHead(new(canon.NewReader(replies[1])))
 	})
-	return session.peerCheckpoint, isPartyNode, err
+	return session.peerCheckpoint, err
 }

@@ -146,11 +146,8 @@ func newRuntime(config nodeconfig.Config, logger *slog.Logger) (*Runtime, error)
 	}
 	fs := config.Machine.GetFS()
 	runtime := &Runtime{
-		Identity: identity, Config: config, FS: fs, Now: config.Machine.ReadWallClock,
+		Identity: identity, Config: config, FS: fs, Now: config.Machine.GetTime,
 		Logger: logger.With("node", identity.Self.Name), Metrics: prometheus.NewRegistry(), mux: http.NewServeMux(),
-	}
-	if runtime.Now == nil {
-		runtime.Now = time.Now
 	}
 	runtime.Disk = diskspace.Open(runtime.FS, config.DataDirectory, uint64(config.Storage.MaxLocalMiB)<<20, runtime.Logger)
 	if err := runtime.loadSecrets(); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/base/signature"
+	"github.com/vinterhall/vinterdb/internal/network/anchor"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -39,66 +40,47 @@ func NewMembershipFile(changes []*proof.ConfigChange) MembershipFile {
 	return file
 }
 
-// verifiedChanges holds the changes of a MembershipFile and the membership after them.
-type verifiedChanges struct {
-	changes    []*proof.ConfigChange
-	membership *proof.Membership
-}
-
-func verifyChanges(genesis *proof.Genesis, changes []*proof.ConfigChange) (*verifiedChanges, error) {
-	membership, err := ApplyChanges(genesis, changes)
-	return &verifiedChanges{changes, membership}, err
-}
-
-func parseMembership(genesis *proof.Genesis, path string, content []byte) (*verifiedChanges, error) {
+func parseMembership(genesis *proof.Genesis, path string, content []byte) (anchor.Chain, error) {
 	var file MembershipFile
 	if err := json.Unmarshal(content, &file); err != nil {
-		return nil, fmt.Errorf("membership file %s: %w", path, err)
+		return anchor.Chain{}, fmt.Errorf("membership file %s: %w", path, err)
 	}
 	if file.Type != membershipFileType {
-		return nil, fmt.Errorf("membership file %s: type=%q, expected %q", path, file.Type, membershipFileType)
+		return anchor.Chain{}, fmt.Errorf("membership file %s: type=%q, expected %q", path, file.Type, membershipFileType)
 	}
 	if err := proof.CheckVersion("membership file "+path, file.Version); err != nil {
-		return nil, err
+		return anchor.Chain{}, err
 	}
-	verified, err := verifyChanges(genesis, file.Changes)
+	chain, err := anchor.VerifyChain(genesis, file.Changes)
 	if err != nil {
-		return nil, fmt.Errorf("membership file %s: %w", path, err)
+		return anchor.Chain{}, fmt.Errorf("membership file %s: %w", path, err)
 	}
-	return verified, nil
+	return chain, nil
 }
 
 // ApplyChanges verifies changes, which are in ledger order, and returns the membership after them.
 func ApplyChanges(genesis *proof.Genesis, changes []*proof.ConfigChange) (*proof.Membership, error) {
-	membership, err := proof.NewMembership(genesis)
-	if err != nil {
-		return nil, err
-	}
-	for index, change := range changes {
-		if change == nil {
-			return nil, fmt.Errorf("change %d is null", index)
-		}
-		if membership, err = membership.Apply(change); err != nil {
-			return nil, fmt.Errorf("change %d: %w", index, err)
-		}
-	}
-	return membership, nil
+	chain, err := anchor.VerifyChain(genesis, changes)
+	return chain.Membership, err
 }
 
 // Identity is a node's key and its entry in the network.
 type Identity struct {
 	Genesis *proof.Genesis
-	// InitialMembership results from the genesis and membership files. The ledger may hold a newer one.
+	// InitialMembership names PrivateKey. Knowledge or the ledger may hold a newer one.
 	InitialMembership *proof.Membership
 	// InitialChanges lead from Genesis to InitialMembership.
 	InitialChanges []*proof.ConfigChange
+	Knowledge      anchor.Knowledge
 	PrivateKey     ed25519.PrivateKey
-	Self           proof.Node
+	// KeyCreatedAt is 0 if the key file does not say.
+	KeyCreatedAt proof.Timestamp
+	Self         proof.Node
 	// PartyName is empty for a log node.
 	PartyName string
 }
 
-// LoadIdentity reads the genesis, membership and key files that config names.
+// LoadIdentity reads the genesis, membership and key files that config names, and the node's anchor and record.
 func LoadIdentity(config Config) (identity Identity, err error) {
 	identity.Genesis, err = proof.LoadGenesis(config.GenesisFile)
 	if err != nil {
@@ -110,16 +92,26 @@ func LoadIdentity(config Config) (identity Identity, err error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	var embedded *verifiedChanges
-	identity.PrivateKey, embedded, err = loadKeyFile(identity.Genesis, config.KeyFile)
+	embedded, err := identity.loadKeyFile(config.KeyFile)
 	if err != nil {
 		return Identity{}, err
 	}
-	if cmp.Or(cmp.Compare(embedded.membership.Epoch, initial.membership.Epoch), cmp.Compare(embedded.membership.Sequence, initial.membership.Sequence)) > 0 {
-		initial = embedded
+	if cmp.Or(cmp.Compare(embedded.Membership.Epoch, initial.Membership.Epoch), cmp.Compare(embedded.Membership.Sequence, initial.Membership.Sequence)) > 0 {
+		initial, embedded = embedded, initial
 	}
-	identity.InitialMembership, identity.InitialChanges = initial.membership, initial.changes
-	publicKey := proof.PublicKey(identity.PrivateKey.Public().(ed25519.PublicKey))
+	networkID := initial.Membership.NetworkID
+	installed, _, err := config.loadAnchor(networkID)
+	if err == nil && installed != nil {
+		initial, err = identity.selectAnchoredChain(config, installed, initial, embedded)
+	}
+	if err == nil {
+		identity.Knowledge, err = anchor.NewKnowledge(identity.Genesis, initial, installed, config.loadRecord(networkID))
+	}
+	if err != nil {
+		return Identity{}, err
+	}
+	identity.InitialMembership, identity.InitialChanges = initial.Membership, initial.Changes
+	publicKey := proof.GetPublicKey(identity.PrivateKey)
 	self, found := identity.InitialMembership.FindNodeByKey(publicKey)
 	if !found {
 		return Identity{}, fmt.Errorf("key_file=%s: no node has the public key %x: either it is retired, so use the node's current key, "+
@@ -130,34 +122,56 @@ func LoadIdentity(config Config) (identity Identity, err error) {
 	return identity, nil
 }
 
+// selectAnchoredChain returns the first of candidates that is on the branch of installed and names the key, or else the
+// anchor's own chain. If that branch lacks a rotation of the key, it selects the earlier key that the branch names.
+func (identity *Identity) selectAnchoredChain(config Config, installed *anchor.Anchor, candidates ...anchor.Chain) (anchor.Chain, error) {
+	if err := installed.Verify(identity.Genesis); err != nil {
+		return anchor.Chain{}, fmt.Errorf("the anchor of key_file=%s: %w", config.KeyFile, err)
+	}
+	anchored := installed.GetChain()
+	for _, chain := range append(candidates, anchored) {
+		if _, found := chain.Membership.FindNodeByKey(proof.GetPublicKey(identity.PrivateKey)); found && chain.Membership.GetBranchID() == anchored.Membership.GetBranchID() {
+			return chain, nil
+		}
+	}
+	keys, err := LoadKeyHistory(config.KeyFile)
+	for _, key := range keys {
+		if _, found := anchored.Membership.FindNodeByKey(proof.GetPublicKey(key)); found {
+			identity.PrivateKey, identity.KeyCreatedAt = key, 0
+		}
+	}
+	return anchored, err
+}
+
 // loadOptionalMembership returns the membership of genesis if the default membership file does not exist.
-func loadOptionalMembership(genesis *proof.Genesis, config Config) (*verifiedChanges, error) {
+func loadOptionalMembership(genesis *proof.Genesis, config Config) (anchor.Chain, error) {
 	path := config.GetMembershipPath()
 	content, err := os.ReadFile(path)
 	if errors.Is(err, os.ErrNotExist) && config.MembershipFile == "" {
-		return verifyChanges(genesis, nil)
+		return anchor.VerifyChain(genesis, nil)
 	} else if err != nil {
-		return nil, err
+		return anchor.Chain{}, err
 	}
 	return parseMembership(genesis, path, content)
 }
 
-// loadKeyFile returns the key at path and the membership that the file embeds, or else that of genesis.
-func loadKeyFile(genesis *proof.Genesis, path string) (key ed25519.PrivateKey, embedded *verifiedChanges, _ error) {
+// loadKeyFile sets the key at path, and returns the chain that the file embeds, or else an empty one.
+func (identity *Identity) loadKeyFile(path string) (anchor.Chain, error) {
 	content, err := secretfile.Read(path)
 	if err == nil {
-		key, err = secretfile.ParseKey(path, content)
+		identity.PrivateKey, err = secretfile.ParseKey(path, content)
 	}
 	if err != nil {
-		return nil, nil, err
+		return anchor.Chain{}, err
+	}
+	if createdAt, found := secretfile.ParseCreationTime(content); found {
+		identity.KeyCreatedAt = proof.NewTimestamp(createdAt)
 	}
 	_, remainder := pem.Decode(content)
 	if block, _ := pem.Decode(remainder); block != nil && block.Type == membershipBlockType {
-		embedded, err = parseMembership(genesis, path, block.Bytes)
-	} else {
-		embedded, err = verifyChanges(genesis, nil)
+		return parseMembership(identity.Genesis, path, block.Bytes)
 	}
-	return key, embedded, err
+	return anchor.VerifyChain(identity.Genesis, nil)
 }
 
 // EmbedMembership atomically stores a copy of a membership file, and retiredKeys, after the key at keyPath, so that
@@ -186,7 +200,7 @@ func EmbedMembership(keyPath, membershipPath string, retiredKeys ...ed25519.Priv
 // NewEndpoint returns an endpoint that connects as this node. logger may be nil.
 func (identity *Identity) NewEndpoint(config Config, logger *slog.Logger) (*transport.Endpoint, error) {
 	return transport.NewEndpoint(transport.Options{
-		PrivateKey: identity.PrivateKey, Membership: identity.InitialMembership, PeerAddresses: config.PeerAddresses,
+		PrivateKey: identity.PrivateKey, Membership: cmp.Or(identity.Knowledge.Chain.Membership, identity.InitialMembership), PeerAddresses: config.PeerAddresses,
 		Sockets: config.Machine.Sockets, Logger: logger,
 	})
 }

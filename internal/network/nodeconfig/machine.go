@@ -27,3 +27,11 @@ func (machine Machine) GetFS() vfs.FS {
 	}
 	return machine.FS
 }
+
+// GetTime returns the result of ReadWallClock or of its default.
+func (machine Machine) GetTime() time.Time {
+	if machine.ReadWallClock == nil {
+		return time.Now()
+	}
+	return machine.ReadWallClock()
+}

@@ -2,7 +2,7 @@
 //
 // Peers are identified by the Ed25519 keys in the membership; only an open service admits other keys.
 // A connection serves one named service.
-// The dialer's first frame holds the protocol version, the network ID and the service name; the
+// The dialer's first frame holds the protocol version, the branch or network ID and the service name; the
 // listener answers with an empty payload, or with the reason for a refusal.
 package transport
 
@@ -16,6 +16,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -246,33 +247,43 @@ func (endpoint *Endpoint) answerServiceRequest(conn *Conn) (Handler, error) {
 	if err != nil {
 		return nil, err
 	}
-	handler, err := endpoint.findHandler(request, conn.isOpen)
+	handler, err := endpoint.findHandler(request, conn)
 	if err != nil {
 		return nil, errors.Join(err, conn.Send(handshakeKind, []byte(err.Error())))
 	}
 	return handler, conn.Send(handshakeKind)
 }
 
-func (endpoint *Endpoint) findHandler(request []byte, isOpen bool) (Handler, error) {
+func (endpoint *Endpoint) findHandler(request []byte, conn *Conn) (Handler, error) {
 	reader := canon.NewReader(request)
 	if version := reader.ReadUvarint32(); version != protocolVersion {
 		return nil, fmt.Errorf("protocol version=%d, expected %d", version, protocolVersion)
 	}
-	var networkID proof.Hash
-	reader.ReadInto(networkID[:])
-	service := reader.ReadString()
+	ledgerID, service := proof.ReadHash(&reader), reader.ReadString()
 	if err := reader.Finish(); err != nil {
 		return nil, err
 	}
-	if expected := endpoint.Membership().NetworkID; networkID != expected {
-		return nil, fmt.Errorf("network ID=%s, expected %s", networkID, expected)
+	if expected := endpoint.getLedgerID(conn); ledgerID != expected {
+		return nil, fmt.Errorf("%s=%s, expected %s", otherLedgerPrefix, ledgerID, expected)
 	}
 	endpoint.mutex.Lock()
 	defer endpoint.mutex.Unlock()
-	if handler := endpoint.handlers[serviceKey{service, isOpen}]; handler != nil {
+	if handler := endpoint.handlers[serviceKey{service, conn.isOpen}]; handler != nil {
 		return handler, nil
 	}
 	return nil, newUnknownServiceError(service)
+}
+
+// otherLedgerPrefix starts the refusal of a dialer that follows another branch.
+const otherLedgerPrefix = "branch or network ID"
+
+// getLedgerID returns what both sides of conn must share. Only an open service connects the nodes of different branches.
+func (endpoint *Endpoint) getLedgerID(conn *Conn) proof.Hash {
+	membership := endpoint.Membership()
+	if conn.isOpen || conn.Revision() < RevisionFormat4 {
+		return membership.NetworkID
+	}
+	return membership.GetBranchID()
 }
 
 // ErrUnknownService is wrapped by the error of a dial whose peer has no handler for the service.
@@ -332,13 +343,16 @@ func (endpoint *Endpoint) requestService(ctx context.Context, socket net.Conn, p
 			endpoint.ReportKeyMismatch(peer)
 			return refusalError{fmt.Errorf("node %s answered instead", conn.peer.Name)}
 		}
-		networkID := endpoint.Membership().NetworkID
-		if err := conn.Send(handshakeKind, canon.AppendUvarint(nil, protocolVersion), networkID[:], canon.AppendString(nil, service)); err != nil {
+		ledgerID := endpoint.getLedgerID(conn)
+		if err := conn.Send(handshakeKind, canon.AppendUvarint(nil, protocolVersion), ledgerID[:], canon.AppendString(nil, service)); err != nil {
 			return err
 		}
 		_, refusal, err := conn.Receive(handshakeTimeout)
 		if unknown := newUnknownServiceError(service); string(refusal) == unknown.Error() {
 			return refusalError{fmt.Errorf("refused: %w", unknown)}
+		}
+		if strings.HasPrefix(string(refusal), otherLedgerPrefix) && !conn.isOpen {
+			endpoint.ReportKeyMismatch(peer)
 		}
 		if len(refusal) > 0 {
 			return refusalError{fmt.Errorf("refused: %.256q", refusal)}

@@ -38,7 +38,7 @@ func (endpoint *Endpoint) SetKeyMismatchHandler(handler func(peer proof.Node)) {
 }
 
 // ReportKeyMismatch reports that peer may have another membership. The endpoint calls it when a dial fails
-// because of either side's key, and a service when it cannot verify the signatures that peer sent.
+// because of either side's key or branch, and a service when it cannot verify the signatures that peer sent.
 func (endpoint *Endpoint) ReportKeyMismatch(peer proof.Node) {
 	if handler := endpoint.onKeyMismatch.Load(); handler != nil {
 		(*handler)(peer)

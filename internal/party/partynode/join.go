@@ -10,13 +10,11 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
-	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
 	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
-	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
@@ -44,16 +42,6 @@ func (partyNode *Node) lacksManyVersions(point *ledger.JoinPoint, localCount uin
 	reader := canon.NewReader(reply)
 	windowCount := uint64(point.GetMembership().Limits.ConflictWindowWrites)
 	return err == nil && reader.ReadUvarint() >= localCount+windowCount+minOmittedVersionCount
-}
-
-// fetchDatedStatement uses a join point, because verifiers of earlier releases serve no other statement with its key changes.
-func (partyNode *Node) fetchDatedStatement(ctx context.Context, epoch proof.Epoch) (*integrity.DatedStatement, error) {
-	point, err := verifierclient.FetchJoinPointOfLaterEpoch(ctx, partyNode.runtime, epoch)
-	if err != nil {
-		return nil, err
-	}
-	statement, lastHeader := point.ProveStatement()
-	return &integrity.DatedStatement{StatementProof: statement, LastHeader: lastHeader}, nil
 }
 
 // openLedger starts an empty ledger at a join point, if the network is old enough and a verifier offers one.
@@ -95,7 +83,7 @@ func (partyNode *Node) joinIfFarBehind(ctx context.Context) error {
 			!partyNode.isCopyingState.Load() && (height >= partyNode.State.Height()+transferStateGap ||
 				height > partyNode.State.Height() && partyNode.lacksManyVersions(point, partyNode.countVersions()))
 		// A verifier that is catching up offers a later point each time.
-		if isFarBehind && !partyNode.IsDisputed() {
+		if isFarBehind && !partyNode.ForkDetector.IsForked() && partyNode.CheckRoots() == nil {
 			partyNode.joinsLate.Store(true)
 			return errJoinsLate
 		}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/network/anchor"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/node"
@@ -109,7 +110,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	partyNode.Subscriber = relay.NewSubscriber(relay.SubscriberConfig{
 		Endpoint: runtime.Endpoint, Store: store, Payloads: partyNode.Payloads.Store, Server: server, Self: runtime.Self, Logger: runtime.Logger, Trace: runtime.CommitTrace,
 		OnEvidence: partyNode.ForkDetector.ReportEvidence, IsOverloaded: partyNode.isOverloaded, OnEarlyBatch: partyNode.offerEarlyBatch,
-		CheckBranch: partyNode.ForkDetector.CheckBranch, WaitForSpace: runtime.Disk.WaitForSpace,
+		CheckBranch: partyNode.ForkDetector.Follower.CheckHistory, WaitForSpace: runtime.Disk.WaitForSpace,
 	})
 	partyNode.Comparer = integrity.NewComparer(partyNode.ForkDetector)
 	runtime.SetTokenAuthenticator(partyNode.tokenGate.authenticateToken)
@@ -151,11 +152,10 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, partyNode.history.Close) // A verifier's keep-alives could otherwise delay the exit without a bound.
 	group.Go(func() error { return partyNode.Subscriber.Run(ctx) })
-	group.Go(func() error {
-		return partyNode.ForkDetector.Run(ctx, func() bool { return partyNode.Subscriber.IsFresh(partyNode.Ledger.Height()) })
-	})
+	isLedgerCurrent := func() bool { return partyNode.Subscriber.IsFresh(partyNode.Ledger.Height()) }
+	group.Go(func() error { return partyNode.ForkDetector.Run(ctx, isLedgerCurrent) })
+	group.Go(func() error { return partyNode.ForkDetector.Follower.Run(ctx, isLedgerCurrent) })
 	group.Go(func() error { return partyNode.Comparer.Run(ctx) })
-	group.Go(func() error { return partyNode.Comparer.ResolveRefusals(ctx, partyNode.fetchDatedStatement) })
 	group.Go(func() error { return partyNode.watchAdminKey(ctx) })
 	group.Go(func() error {
 		return integrity.MaintainLedger(ctx, partyNode.runtime, partyNode.Ledger, partyNode.getMaxSealedBatchHeight)
@@ -237,7 +237,7 @@ func (partyNode *Node) CheckRoots() error {
 
 // IsDisputed reports whether the node must refuse writes and label reads, however current it is.
 func (partyNode *Node) IsDisputed() bool {
-	return partyNode.ForkDetector.IsForked() || partyNode.ForkDetector.CheckRestart() != nil || partyNode.CheckRoots() != nil
+	return partyNode.ForkDetector.IsForked() || partyNode.ForkDetector.Follower.GetState() != anchor.Following || partyNode.CheckRoots() != nil
 }
 
 // GetStatus returns the status fields that do not depend on the role.
@@ -248,15 +248,18 @@ func (partyNode *Node) GetStatus() httpapi.Status {
 	if job := partyNode.State.Snapshot().Catalog().FindVersionDependentJob(partyNode.Ledger.Membership().Latest().Rules()); job != nil {
 		status.BlockingJob = job.Position
 	}
+	follower := partyNode.ForkDetector.Follower
+	branchDetail := follower.DescribeState()
+	status.BranchID, status.BranchState = follower.GetBranchID(), string(follower.GetState())
 	switch receivedHeight, rootErr := partyNode.Subscriber.ReceivedHeight(), partyNode.CheckRoots(); {
 	case partyNode.ForkDetector.IsForked():
-		status.Detail = httpapi.DetailForked
+		status.Detail, status.BranchState = httpapi.DetailForked, string(anchor.Stopped)
 	case partyNode.corruption.Load() != nil:
 		status.Detail = "waiting for a peer to repair the damaged state"
 	case rootErr != nil:
 		status.Detail = rootErr.Error()
-	case partyNode.ForkDetector.CheckRestart() != nil:
-		status.Detail = "catching up: restarting to apply a recovery"
+	case branchDetail != "":
+		status.Detail = branchDetail
 	case partyNode.joinsLate.Load():
 		status.Detail = "catching up: restarting to join from the live rows"
 	case partyNode.isCopyingState.Load():

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/network/anchor"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof"
@@ -15,17 +16,20 @@ import (
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
 
-func TestNodeIsStaleBetweenAcceptingARecoveryAndItsRestart(t *testing.T) {
+func TestNodeIsStaleBetweenAcceptingAnAnchorAndItsRestart(t *testing.T) {
 	network := newTestNetwork(t)
 	replica, checkpoint := network.startReplica(vfs.NewMem()), network.Log.Checkpoint()
 	change, err := prooftest.ApproveAction(network.Log.Membership().Latest(), proof.ConfigAction{ChangeBranch: &proof.ForkRecovery{
 		SurvivingHeight: checkpoint.Height, SurvivingRoot: checkpoint.Root, LogNodes: []proof.Node{prooftest.NewNode(100, "log100", proof.RoleLog, 0)},
 	}})
 	require.NoError(t, err)
-	chain, err := json.Marshal(proof.KeyChanges{*change})
+	chain, err := anchor.VerifyChain(network.Genesis, []*proof.ConfigChange{change})
 	require.NoError(t, err)
-	const noticeRecovery = 2
-	report := canon.AppendBytes(canon.AppendCount(ledger.AppendOptionalCheckpoint(nil, nil), 1), append([]byte{noticeRecovery}, chain...))
+	decision := anchor.Decision{Party: replica.Self.Party, IssuedAt: 1, Position: anchor.Position{Height: checkpoint.Height, LogRoot: checkpoint.Root}}
+	content, err := json.Marshal(anchor.Sign(decision, chain, prooftest.DeriveKey(replica.PartyName)))
+	require.NoError(t, err)
+	const noticeAnchor = 5
+	report := canon.AppendBytes(canon.AppendCount(ledger.AppendOptionalCheckpoint(nil, nil), 1), append([]byte{noticeAnchor}, content...))
 	network.requireExpectedState(replica)
 
 	partyNode := replica.current.Load()

@@ -73,7 +73,7 @@ func (partyNode *Node) repairClosedState(ctx context.Context, damage *state.Dama
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		defer cancelRepair()
-		partyNode.waitForForkRecovery(repairContext)
+		partyNode.waitForAnchor(repairContext)
 	})
 	err = partyNode.getStateClient().RepairWhenPossible(repairContext, store, damage)
 	if repairContext.Err() != nil && errors.Is(err, context.Canceled) {
@@ -84,15 +84,15 @@ func (partyNode *Node) repairClosedState(ctx context.Context, damage *state.Dama
 	return errors.Join(err, store.Close())
 }
 
-// waitForForkRecovery polls the peers until the node has accepted a recovery that needs a restart, or ctx ends.
-func (partyNode *Node) waitForForkRecovery(ctx context.Context) {
+// waitForAnchor polls the siblings until the node has an anchor that needs a restart, or ctx ends.
+func (partyNode *Node) waitForAnchor(ctx context.Context) {
 	const pollInterval = time.Second
 	comparer := partyNode.Comparer
 	if comparer == nil { // Open found the damage.
 		comparer = integrity.NewComparer(partyNode.ForkDetector)
 	}
-	for partyNode.ForkDetector.CheckRestart() == nil && notify.Sleep(ctx, pollInterval) == nil {
-		comparer.CompareWithPartyNodes(ctx)
+	for partyNode.ForkDetector.Follower.CheckRestart() == nil && notify.Sleep(ctx, pollInterval) == nil {
+		comparer.CompareWithSiblings(ctx)
 	}
 }
 

@@ -24,7 +24,7 @@ import (
 
 const hashIndexDirectoryName = "transaction-hashes"
 
-// openStores sets Ledger, ForkDetector, State, Hashes and Payloads. The ledger is served first, because a fork recovery at another node may need it.
+// openStores sets Ledger, ForkDetector, State, Hashes and Payloads. The ledger is served first, because the rollback of another node may need it.
 func (partyNode *Node) openStores(ctx context.Context) (_ *relay.Server, err error) {
 	runtime := partyNode.runtime
 	if err := runtime.RemoveDataPath(RestoreDirectoryName); err != nil {
@@ -43,7 +43,7 @@ func (partyNode *Node) openStores(ctx context.Context) (_ *relay.Server, err err
 		server.SetPayloads(partyNode.Payloads.Store)
 		return server, nil
 	}
-	if closeErr := partyNode.Ledger.Close(); closeErr != nil || !errors.Is(err, integrity.ErrForkPruned) {
+	if closeErr := partyNode.Ledger.Close(); closeErr != nil || !errors.Is(err, integrity.ErrLedgerUnusable) {
 		return nil, errors.Join(err, closeErr)
 	}
 	// The next ledger starts above the fork, so it could not expose the payloads of the abandoned branch.

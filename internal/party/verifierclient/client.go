@@ -101,7 +101,7 @@ func (client *Client) runConnection(ctx context.Context, conn *transport.Conn) e
 		}
 	})
 	group.Go(func() error {
-		for reporter := client.config.ForkDetector.NewReporter(); ; {
+		for reporter := client.config.ForkDetector.NewReporter(conn.Peer()); ; {
 			evidenceChanged, ledgerChanged := client.config.ForkDetector.Changed(), client.config.Ledger.Changed()
 			if err := conn.Send(FrameKind, reporter.BuildReport().Append(nil)); err != nil {
 				return err

@@ -38,7 +38,7 @@ func FetchStatementOfAnyLog(ctx context.Context, runtime *node.Runtime, store *l
 func fetchNewestStatement(
 	ctx context.Context, runtime *node.Runtime, store *ledger.Store, verify func(*ledger.Store, *proof.QuorumStatement) error,
 ) (*proof.QuorumStatement, error) {
-	return fetchNewest(ctx, runtime, runtime.Endpoint.Call, StatementService, func(ctx context.Context, payload []byte) (*proof.QuorumStatement, proof.Height, error) {
+	return fetchNewest(ctx, runtime, StatementService, func(ctx context.Context, payload []byte) (*proof.QuorumStatement, proof.Height, error) {
 		reader := canon.NewReader(payload)
 		statement := proof.ReadQuorumStatement(&reader)
 		if err := reader.Finish(); err != nil {
@@ -51,28 +51,16 @@ func fetchNewestStatement(
 	})
 }
 
-// FetchJoinPoint asks every verifier once, and returns the newest verified join point of the node's epoch or a later one.
+// FetchJoinPoint asks every verifier once, and returns the newest verified join point of the node's branch.
 func FetchJoinPoint(ctx context.Context, runtime *node.Runtime) (*ledger.JoinPoint, error) {
-	return fetchJoinPoint(ctx, runtime, runtime.Endpoint.Call, runtime.Endpoint.Membership().Epoch)
-}
-
-// FetchJoinPointOfLaterEpoch returns the newest verified join point after epoch, in which an abandoned branch can be the longest.
-// Any key may answer, because the verifiers can have other keys in a later epoch.
-func FetchJoinPointOfLaterEpoch(ctx context.Context, runtime *node.Runtime, epoch proof.Epoch) (*ledger.JoinPoint, error) {
-	return fetchJoinPoint(ctx, runtime, runtime.Endpoint.CallAnyKey, epoch+1)
-}
-
-// peerCaller is transport.Endpoint.Call or CallAnyKey.
-type peerCaller func(context.Context, proof.Node, string, transport.Handler) error
-
-func fetchJoinPoint(ctx context.Context, runtime *node.Runtime, call peerCaller, minEpoch proof.Epoch) (*ledger.JoinPoint, error) {
-	return fetchNewest(ctx, runtime, call, JoinPointService, func(_ context.Context, payload []byte) (*ledger.JoinPoint, proof.Height, error) {
+	return fetchNewest(ctx, runtime, JoinPointService, func(_ context.Context, payload []byte) (*ledger.JoinPoint, proof.Height, error) {
 		point, err := ledger.VerifyJoinPoint(runtime.Genesis, payload)
 		if err != nil {
 			return nil, 0, err
 		}
-		if point.Statement.Epoch < minEpoch {
-			return nil, 0, fmt.Errorf("the join point has epoch=%d, expected at least %d", point.Statement.Epoch, minEpoch)
+		branch := runtime.Endpoint.Membership()
+		if actual := point.GetMembership().GetBranchID(); actual != branch.GetBranchID() || point.Statement.Epoch != branch.Epoch {
+			return nil, 0, fmt.Errorf("expected a join point of the branch %s in epoch=%d, actual %s and %d", branch.GetBranchID(), branch.Epoch, actual, point.Statement.Epoch)
 		}
 		return point, point.Statement.LastHeight, nil
 	})
@@ -80,7 +68,7 @@ func fetchJoinPoint(ctx context.Context, runtime *node.Runtime, call peerCaller,
 
 // fetchNewest returns the verified reply with the greatest height among those of the other verifiers.
 func fetchNewest[Reply any](
-	ctx context.Context, runtime *node.Runtime, call peerCaller, service string, verifyReply func(context.Context, []byte) (*Reply, proof.Height, error),
+	ctx context.Context, runtime *node.Runtime, service string, verifyReply func(context.Context, []byte) (*Reply, proof.Height, error),
 ) (newest *Reply, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, ReceiveTimeout)
 	defer cancel()
@@ -92,7 +80,7 @@ func fetchNewest[Reply any](
 		calls.Go(func() {
 			var reply *Reply
 			var height proof.Height
-			err := call(ctx, peer, service, func(ctx context.Context, conn *transport.Conn) error {
+			err := runtime.Endpoint.Call(ctx, peer, service, func(ctx context.Context, conn *transport.Conn) error {
 				_, payload, err := conn.Receive(ReceiveTimeout)
 				if err == nil {
 					reply, height, err = verifyReply(ctx, payload)

@@ -2,9 +2,7 @@ package ordering
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"os"
 	"sync"
 	"time"
 
@@ -49,22 +47,11 @@ type peerLinks struct {
 	connected sync.Map
 }
 
-// findPredecessors reads consensus.Config.Predecessors from the node's membership file.
+// findPredecessors derives consensus.Config.Predecessors from the changes that added the node.
 func findPredecessors(runtime *node.Runtime) ([]proof.Node, error) {
-	if runtime.InitialMembership.Sequence == 0 {
-		return nil, nil
-	}
-	var file nodeconfig.MembershipFile
-	content, err := os.ReadFile(runtime.Config.GetMembershipPath())
-	if err != nil {
-		return nil, err
-	}
-	if err := json.Unmarshal(content, &file); err != nil {
-		return nil, err
-	}
-	for index, change := range file.Changes {
+	for index, change := range runtime.InitialChanges {
 		if replacement := change.Action.ReplaceLogNode; replacement != nil && replacement.Added.ID == runtime.Self.ID {
-			before, err := nodeconfig.ApplyChanges(runtime.Genesis, file.Changes[:index])
+			before, err := nodeconfig.ApplyChanges(runtime.Genesis, runtime.InitialChanges[:index])
 			if err != nil {
 				return nil, err
 			}

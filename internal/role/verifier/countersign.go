@@ -96,6 +96,9 @@ func (signer *countersigner) signIntervals(ctx context.Context) error {
 		firstHeight := signer.keyIndex.Height() + 1
 		lastHeight, err := signer.findIntervalEnd(ctx, firstHeight)
 		if err == nil {
+			err = signer.forkDetector.Follower.WaitUntilConfirmed(ctx)
+		}
+		if err == nil {
 			err = signer.processInterval(ctx, firstHeight, lastHeight)
 		}
 		if err == nil && (signer.signatures.countUnsynced() >= maxUnsyncedSignatures || time.Since(signer.publishedAt) >= maxPublishDelay) {

@@ -101,7 +101,7 @@ func (gossip *gossip) scaleByPartyCount(perParty time.Duration) time.Duration {
 }
 
 func (gossip *gossip) runConnection(ctx context.Context, conn *transport.Conn) error {
-	reporter := gossip.forkDetector.NewReporter()
+	reporter := gossip.forkDetector.NewReporter(conn.Peer())
 	var sentOffer []byte
 	var keepaliveAt time.Time
 	for {
@@ -142,7 +142,7 @@ func (gossip *gossip) serveConnection(_ context.Context, conn *transport.Conn) e
 	if peer := conn.Peer(); peer.Role != proof.RoleVerifier {
 		return fmt.Errorf("%s has role %s, expected %s", peer.Name, peer.Role, proof.RoleVerifier)
 	}
-	for reporter := gossip.forkDetector.NewReporter(); ; {
+	for reporter := gossip.forkDetector.NewReporter(conn.Peer()); ; {
 		if err := gossip.receiveMessage(conn, 2*gossip.scaleByPartyCount(keepaliveIntervalPerParty)+replyTimeout); err != nil {
 			return err
 		}

@@ -78,7 +78,7 @@ func (server *partyServer) serveSummaries(ctx context.Context, conn *transport.C
 		}
 	})
 	group.Go(func() error {
-		for reporter := server.forkDetector.NewReporter(); ; {
+		for reporter := server.forkDetector.NewReporter(conn.Peer()); ; {
 			reported, collectorChanged, evidenceChanged := reports.Changed(), server.collector.changes.Changed(), server.forkDetector.Changed()
 			summary := verifierclient.Summary{
 				Report: reporter.BuildReport(), CountersignedHeights: server.collector.listHeights(), Statement: server.collector.getStatement(),

@@ -61,7 +61,7 @@ func (checker *receiptChecker) checkReceipt(receipt *proof.Receipt) (ReceiptChec
 		return ReceiptCheck{}, err
 	}
 	checkpoint := checker.ledger.Checkpoint()
-	isLogReplaced := checker.forkDetector.IsLogReplaced(&receipt.Checkpoint.Checkpoint)
+	isLogReplaced := checker.forkDetector.IsLogReplaced(&receipt.Checkpoint)
 	if isLogReplaced && receipt.Height > checker.ledger.Height() {
 		return ReceiptCheck{Verdict: VerdictAbandoned}, nil
 	}

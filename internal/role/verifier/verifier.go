@@ -165,7 +165,7 @@ func (verifier *verifier) runChecks(ctx context.Context) error {
 			verifier.signatures.getFailure(),
 			verifier.witness.checkObservedHeads(verifier.source.Subscriber.GetNewestConfirmation(), verifier.source.Comparer.GetNewestConfirmation()),
 			verifier.clocks.checkNewestBatch(height, verifier.source.Subscriber.IsFresh(height)),
-			verifier.forkDetector.RecordQuorumStatement(verifier.collector.getStatement()),
+			verifier.forkDetector.Follower.RecordQuorumStatement(verifier.collector.getStatement()),
 			verifier.collector.raiseOpenDisputes(time.Now()))
 		if alarmCount := len(verifier.runtime.Alarms.ListActive()); alarmCount != knownAlarmCount {
 			knownAlarmCount = alarmCount

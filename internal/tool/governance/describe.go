@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -19,35 +18,14 @@ type ProposalSummary struct {
 	RequiredCount int        `json:"required_approvals"`
 }
 
-// Summarize derives the description from the signed action and authorization alone.
+// Summarize derives the description from the signed action alone.
 func (proposal *Proposal) Summarize() ProposalSummary {
 	change, membership := &proposal.Change, proposal.membership
 	summary := ProposalSummary{change.ProposalHash(), describeAction(membership, &change.Action), []string{}, membership.CountRequiredApprovals(change)}
 	for _, approval := range change.Approvals {
 		summary.ApprovedBy = append(summary.ApprovedBy, getPartyName(membership, approval.Party))
 	}
-	if authorization := proposal.Authorization; authorization != nil {
-		summary.Description = append(summary.Description, proposal.describeAuthorization()...)
-		summary.ApprovedBy = authorization.ListSigners(membership)
-	}
 	return summary
-}
-
-func (proposal *Proposal) describeAuthorization() []string {
-	authorization := proposal.Authorization
-	lines := []string{"submit it before " + authorization.ExpiresAt.Time().Format(time.RFC3339)}
-	for index, chain := range authorization.Superseded {
-		superseded := proposal.signingMemberships[index+1]
-		signers := authorization.ListSigners(superseded)
-		lines = append(lines, fmt.Sprintf("abandon these proposals of another branch (its approvals: %d of %d required %v)", len(signers), superseded.Quorum(), signers))
-		for count, change := range chain {
-			if !proposal.membership.HasQuorumHash(change.ProposalHash()) {
-				membership, _ := proposal.trust.ResolveKeys(chain[:count]) // The whole chain has been verified.
-				lines = append(lines, fmt.Sprintf("  %s: %s", change.ProposalHash(), strings.Join(describeAction(membership, &change.Action), "; ")))
-			}
-		}
-	}
-	return lines
 }
 
 func (summary ProposalSummary) String() string {
@@ -83,7 +61,7 @@ func describeAction(membership *proof.Membership, action *proof.ConfigAction) []
 		}
 	default:
 		recovery := action.GetBranchChange()
-		return describeNodes(fmt.Sprintf("Start epoch %d from the branch with root %s at height %d, abandon all other batches, and use these log nodes",
+		return describeNodes(fmt.Sprintf("Start a branch in epoch %d from the ledger with root %s at height %d, abandon all other batches, and use these log nodes",
 			membership.Epoch+1, recovery.SurvivingRoot, recovery.SurvivingHeight), recovery.LogNodes...)
 	}
 }

@@ -82,7 +82,7 @@ func TestLoadProposalRejectsEdits(t *testing.T) {
 		require.NoError(t, err)
 		require.ErrorContains(t, proposal.Approve(prooftest.DeriveKey("log1")), "not the administration key")
 		require.NoError(t, proposal.Approve(prooftest.DeriveKey(approver)))
-		require.ErrorContains(t, proposal.Install(t.Context(), nodeconfig.Config{KeyFile: "node.key"}), "expected at least 2 approvals")
+		require.ErrorContains(t, proposal.Install(nodeconfig.Config{KeyFile: "node.key"}), "expected at least 2 approvals")
 		require.NoError(t, CreateDocument(path, proposal))
 	}
 	writeRemoval("first", "party3", "party2")
@@ -141,7 +141,7 @@ func TestRotationResumesAfterEachFileStep(t *testing.T) {
 			return nil
 		})
 		require.NoError(t, err)
-		require.NoError(t, proposal.Install(t.Context(), config))
+		require.NoError(t, ReplaceDocument(config.GetMembershipPath(), nodeconfig.NewMembershipFile([]*proof.ConfigChange{&proposal.Change})))
 		changes := []*proof.ConfigChange{&proposal.Change}
 		responses[httpapi.MembershipPath] = httpapi.MembershipResponse{Changes: changes, PublicKey: expected}
 		for range cap(responsesBeforeRestart) {

@@ -53,19 +53,32 @@ func (state *MembershipState) proveNodeKey(id proof.NodeID) (proof.KeyChanges, e
 	return history.ProveNodeKey(height+1, id), nil
 }
 
-// History describes every change since genesis. Its JSON form is a membership file.
+// History describes every change since genesis. Its JSON form is a membership file, and an input of InstallAnchor.
 type History struct {
 	nodeconfig.MembershipFile
+	NetworkID proof.Hash `json:"network_id,omitzero"`
+	// Head is the node's newest checkpoint, and CurrentAt the time at which the node had it and was ready, or 0.
+	Head      proof.LogHead   `json:"head,omitzero"`
+	CurrentAt proof.Timestamp `json:"current_at,omitzero"`
+
 	descriptions []string
 }
 
 // FetchHistory asks the running node that config describes.
 func FetchHistory(ctx context.Context, config nodeconfig.Config) (History, error) {
+	now := proof.NewTimestamp(config.Machine.GetTime())
+	var status httpapi.Status
+	if err := apiclient.CallOwnNode(ctx, config, http.MethodGet, "/v1/status", nil, &status); err != nil {
+		return History{}, err
+	}
 	state, err := FetchMembershipState(ctx, config)
 	if err != nil {
 		return History{}, err
 	}
-	history := History{MembershipFile: nodeconfig.NewMembershipFile(state.Changes)}
+	history := History{MembershipFile: nodeconfig.NewMembershipFile(state.Changes), NetworkID: state.Membership.NetworkID, Head: state.Head}
+	if status.Ready {
+		history.CurrentAt = now
+	}
 	membership, err := proof.NewMembership(state.genesis)
 	for index := 0; index < len(state.Changes) && err == nil; index++ {
 		lines := describeAction(membership, &state.Changes[index].Action)

@@ -157,10 +157,10 @@ func (admin PartyAdmin) replaceKeyFile(ctx context.Context) (ed25519.PrivateKey,
 	config := admin.Config
 	nextKey, err := secretfile.LoadKey(config.KeyFile + nextKeySuffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		storedKey, keyErr := secretfile.LoadKey(config.KeyFile)
+		stored, keyErr := nodeconfig.LoadIdentity(config)
 		state, stateErr := FetchMembershipState(ctx, config)
-		if err := errors.Join(keyErr, stateErr); err != nil || state.usesOtherKey(proof.GetPublicKey(storedKey)) {
-			return storedKey, err
+		if err := errors.Join(keyErr, stateErr); err != nil || state.usesOtherKey(stored.Self.PublicKey) {
+			return stored.PrivateKey, err
 		}
 		nextKey, err = secretfile.GenerateKey(config.KeyFile + nextKeySuffix)
 	}
@@ -239,8 +239,7 @@ func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.Pri
 	if _, err := proposal.sendToLog(ctx, config, identity.PrivateKey, nextKey); err != nil {
 		return err
 	}
-	config.MembershipFile = config.GetMembershipPath() + nextKeySuffix
-	return proposal.Install(ctx, config)
+	return ReplaceDocument(config.GetMembershipPath()+nextKeySuffix, nodeconfig.NewMembershipFile(append(state.Changes, &proposal.Change)))
 }
 
 // completeNextKeyFile adds the membership and all earlier keys of the node to the next key file.

@@ -1,15 +1,16 @@
 package governance
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/secretfile"
-	"github.com/vinterhall/vinterdb/internal/network/integrity"
+	"github.com/vinterhall/vinterdb/internal/network/anchor"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
@@ -22,6 +23,8 @@ const (
 	submitTimeout = 30 * time.Second
 )
 
+var errAnchorRequired = errors.New("a recovery takes effect at each party whose operator runs `vinterdb anchor PROPOSAL --config FILE --admin-key FILE`")
+
 // Proposal is a configuration change on its way from party to party. It carries the earlier changes,
 // so that it can be checked and approved offline with the genesis file alone.
 type Proposal struct {
@@ -29,15 +32,12 @@ type Proposal struct {
 	NetworkID proof.Hash            `json:"network_id"`
 	Change    proof.ConfigChange    `json:"change"`
 	History   []*proof.ConfigChange `json:"history,omitempty"`
-	// Authorization is set only for a fork recovery.
-	Authorization *integrity.Authorization `json:"authorization,omitempty"`
+	// Authorization is ignored. The previous release added it to a fork recovery.
+	Authorization json.RawMessage `json:"authorization,omitempty"`
 
 	genesis *proof.Genesis
 	// membership results from History.
 	membership *proof.Membership
-	// verifyAuthorization sets trust, and the memberships whose quorums must sign Authorization.
-	trust              *proof.Trust
-	signingMemberships []*proof.Membership
 }
 
 // NewProposal returns an unapproved proposal, or an error if action is invalid in state.
@@ -71,9 +71,6 @@ func LoadProposal(genesisPath string, paths ...string) (merged *Proposal, _ erro
 		} else if proposal.Change.ProposalHash() != merged.Change.ProposalHash() {
 			return nil, fmt.Errorf("%s and %s are different proposals", paths[0], path)
 		}
-		if err := merged.mergeAuthorization(proposal.Authorization); err != nil {
-			return nil, fmt.Errorf("%s and %s: %w", paths[0], path, err)
-		}
 		for _, approval := range proposal.Change.Approvals {
 			merged.Change.AddApproval(approval)
 		}
@@ -93,21 +90,17 @@ func (proposal *Proposal) verify(genesis *proof.Genesis) (err error) {
 	if _, err := proposal.membership.Preview(&proposal.Change); err != nil {
 		return err
 	}
-	return cmp.Or(proposal.membership.VerifyApprovals(&proposal.Change), proposal.verifyAuthorization())
+	return proposal.membership.VerifyApprovals(&proposal.Change)
 }
 
-// Approve adds the approval of the party whose administration key is adminKey. A key that only a superseded
-// branch has signs the authorization alone.
+// Approve adds the approval of the party whose administration key is adminKey.
 func (proposal *Proposal) Approve(adminKey ed25519.PrivateKey) error {
-	if party, err := findAdministeredParty(proposal.membership, adminKey); err == nil {
-		proposal.Change.Approve(proposal.membership.GetSigningID(), party.ID, adminKey)
-	} else if proposal.Authorization == nil {
+	party, err := findAdministeredParty(proposal.membership, adminKey)
+	if err != nil {
 		return err
 	}
-	if proposal.Authorization != nil {
-		proposal.Authorization.AddSignature(&proposal.Change, adminKey)
-	}
-	return cmp.Or(proposal.membership.VerifyApprovals(&proposal.Change), proposal.verifyAuthorization())
+	proposal.Change.Approve(proposal.membership.GetSigningID(), party.ID, adminKey)
+	return proposal.membership.VerifyApprovals(&proposal.Change)
 }
 
 func findAdministeredParty(membership *proof.Membership, adminKey ed25519.PrivateKey) (proof.Party, error) {
@@ -120,25 +113,24 @@ func findAdministeredParty(membership *proof.Membership, adminKey ed25519.Privat
 }
 
 // Submit has an approved proposal ordered, on behalf of the running node that config describes, and
-// returns the height of its batch. It is idempotent. A fork recovery goes to that node instead of the
-// log, and the parties pass it on among themselves.
+// returns the height of its batch. It is idempotent.
 func (proposal *Proposal) Submit(ctx context.Context, config nodeconfig.Config) (proof.Height, error) {
 	if _, err := proposal.membership.Apply(&proposal.Change); err != nil {
 		return 0, err
 	}
-	if recovery := proposal.Change.Action.GetBranchChange(); recovery != nil {
-		return recovery.SurvivingHeight + 1, proposal.submitRecovery(ctx, config)
+	if proposal.Change.Action.GetBranchChange() != nil {
+		return 0, errAnchorRequired
 	}
 	if proposal.Change.Action.ReplaceLogNode != nil {
 		if err := checkLogNotForked(ctx, config); err != nil {
 			return 0, err
 		}
 	}
-	nodeKey, err := secretfile.LoadKey(config.KeyFile)
+	identity, err := nodeconfig.LoadIdentity(config)
 	if err != nil {
 		return 0, err
 	}
-	return proposal.sendToLog(ctx, config, nodeKey)
+	return proposal.sendToLog(ctx, config, identity.PrivateKey)
 }
 
 // sendToLog connects with each of nodeKeys and returns the first final answer. A key rotation needs
@@ -168,22 +160,41 @@ func (proposal *Proposal) sendToLog(ctx context.Context, config nodeconfig.Confi
 	return height, err
 }
 
-// Install writes the membership after an approved proposal to where the node that config describes
-// reads it. A node that the proposal adds needs this to start, and so does one whose key rotations a recovery abandoned.
-func (proposal *Proposal) Install(ctx context.Context, config nodeconfig.Config) error {
+// applyChange returns the chain that ends with the proposal, or an error if that lacks approvals.
+func (proposal *Proposal) applyChange() (anchor.Chain, error) {
 	membership, err := proposal.membership.Apply(&proposal.Change)
+	return anchor.Chain{Changes: append(slices.Clip(proposal.History), &proposal.Change), Membership: membership}, err
+}
+
+// Install writes the membership file with which a node that an approved proposal adds can start. It moves no
+// member's node to another branch.
+func (proposal *Proposal) Install(config nodeconfig.Config) error {
+	chain, err := proposal.applyChange()
 	if err != nil {
 		return err
 	}
-	isRecovery := proposal.Change.Action.GetBranchChange() != nil
-	if isRecovery {
-		if err := proposal.checkRecoveryEffect(ctx, config, membership); err != nil {
-			return err
-		}
-	}
-	err = ReplaceDocument(config.GetMembershipPath(), nodeconfig.NewMembershipFile(append(slices.Clip(proposal.History), &proposal.Change)))
-	if err != nil || !isRecovery {
+	key, err := secretfile.LoadKey(config.KeyFile)
+	if err != nil {
 		return err
 	}
-	return undoAbandonedRotations(config, membership)
+	self, _ := chain.Membership.FindNodeByKey(proof.GetPublicKey(key))
+	_, wasMember := proposal.membership.FindNode(self.ID)
+	switch {
+	case proposal.Change.Action.GetBranchChange() != nil && self.Role != proof.RoleLog:
+		return errAnchorRequired
+	case self.ID == 0:
+		return fmt.Errorf("no node has the key of key_file=%s after this proposal", config.KeyFile)
+	case !wasMember:
+		// A party that is admitted again has files from a branch on which it had another ID.
+		if identity, err := nodeconfig.LoadIdentity(config); err != nil || identity.Self != self || identity.InitialMembership.GetBranchID() != chain.Membership.GetBranchID() {
+			if err := config.RemoveTrustFiles(); err != nil {
+				return err
+			}
+		}
+	default:
+		if identity, err := nodeconfig.LoadIdentity(config); err == nil && self.Role != proof.RoleLog && !identity.Knowledge.Chain.Membership.DescendsFrom(chain.Membership.GetBranchID()) {
+			return errAnchorRequired
+		}
+	}
+	return ReplaceDocument(config.GetMembershipPath(), nodeconfig.NewMembershipFile(chain.Changes))
 }

@@ -4,9 +4,7 @@ package partynodetest
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/x509"
 	"encoding/json"
-	"encoding/pem"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -119,9 +117,8 @@ func (network *Network) WriteJSON(name string, value any) {
 
 // WriteKey stores prooftest.DeriveKey(keyName). A node's key file has the node's name.
 func (network *Network) WriteKey(fileName, keyName string) {
-	encoded, err := x509.MarshalPKCS8PrivateKey(prooftest.DeriveKey(keyName))
-	require.NoError(network.t, err)
-	require.NoError(network.t, os.WriteFile(network.getPath(fileName), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), 0o600))
+	require.NoError(network.t, os.RemoveAll(network.getPath(fileName)))
+	require.NoError(network.t, secretfile.WriteNewKey(network.getPath(fileName), prooftest.DeriveKey(keyName)))
 }
 
 // Node is a running node with its first Runtime.

@@ -20,7 +20,7 @@ const alarmTitles = new Map([
   ["wrong_state", "A node signed a wrong result"],
   ["clock_skew", "Ledger time differs from the parties' clocks"],
   ["imposed_admin_key", "A quorum replaced this party's administration key"],
-  ["conflicting_recovery", "A peer follows a recovery that this node refuses"],
+  ["conflicting_recovery", "A quorum follows another branch than this node"],
   ["abandoned_key_change", "A recovery undid a change of this party's node keys"],
   ["corrupt_state", "Stored rows were damaged or edited"],
   ["corrupt_ledger", "The stored ledger was damaged or edited"],
