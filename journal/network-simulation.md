@@ -75,7 +75,7 @@ Four planted defects show that the disk loses what it should. The fault suite's 
 
 ## Open bugs of fork recovery
 
-Fixed schedules reproduce three, each with all 9 seeds tried, and are expected failures: [late-node-takes-retired-keys-branch](bugs/late-node-takes-retired-keys-branch.md),
+Fixed schedules reproduce three, each with all 9 seeds tried, and were expected failures until [anchors](trust-anchors.md) fixed them: [late-node-takes-retired-keys-branch](bugs/late-node-takes-retired-keys-branch.md),
 [empty-node-contradicts-its-party](bugs/empty-node-contradicts-its-party.md) and [empty-node-accepts-expired-recovery](bugs/empty-node-accepts-expired-recovery.md). The schedules were written from the reports.
 The random faults cannot reach them, because they start no retired log node and approve no competing or unused recovery. Those faults should be added once the bugs are fixed.
 

@@ -1,5 +1,7 @@
 # Authority of a fork recovery
 
+[Anchors](trust-anchors.md) have replaced this design. Commit d03d6a3f still has it.
+
 ## Problem
 
 A recovery reaches nodes outside the log, so the log cannot order it against other proposals. Its approvals prove only that some past membership

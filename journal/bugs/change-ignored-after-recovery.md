@@ -8,5 +8,5 @@
 - **Fix:** The membership of a pending recovery is provisional, and the ledger's replaces it. A party whose node changes are abandoned gets the alarm
   `abandoned_key_change`.
 - **Cost:** A node whose rotation was abandoned needs its operator to restore the earlier key and rotate again.
-- **Test:** `TestBatchesAndNodeChangesDoNotVoidARecovery` in `internal/network/integrity/recovery_test.go`, and
-  `TestRecoveryFromAShorterLedgerAbandonsReceiptsCursorsAndKeys` in `test/membership/recovery_test.go`. The original reproduction passes.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestEmptyNodeWithAnAbandonedKeyFollowsARecoveryAfterLaterKeyChanges` in `test/membership/install_test.go`.

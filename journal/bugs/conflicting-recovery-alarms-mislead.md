@@ -8,5 +8,5 @@
 - **Cause:** The alarm's subject was the recovery's hash. Peers sent every version of a recovery's notice, first the one without a statement.
 - **Fix:** The subject is the party that sent the notice. A new version of the notice replaces the earlier ones.
 - **Cost:** An acknowledged alarm returns if the party sends a conflicting recovery again after the ledger has grown.
-- **Test:** `TestPartyRaisesOneAlarmWithManyRecoveries` and `TestLateNodeFollowsACountersignedRecoveryWithoutAnAlarm` in
-  `internal/network/integrity/recovery_test.go`.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestStatementOfAnotherBranchStopsANodeUntilItsAnchorDecides` in `internal/network/anchor/machine_test.go`.

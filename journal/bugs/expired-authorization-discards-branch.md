@@ -11,6 +11,5 @@
   issue time and the statement of the node's own recovery. A node stores no expired authorization without such a statement. The hour is gone.
 - **Cost:** A recovery that an earlier release created needs `proposal renew` to discard batches. A party that returns after the expiry follows
   only once a later batch is countersigned. [Retired keys and postdated batches](forged-statement-revives-recovery.md) needed another fix.
-- **Test:** `TestExpiredAuthorizationDoesNotDiscardACountersignedBranch`, `TestLateNodeFollowsAnExpiredAuthorizationOnlyIfItTookEffect` and
-  `TestRecoveryExpiresUnlessAQuorumCountersignedItsEpoch` in `internal/network/integrity/recovery_test.go`;
-  `TestPartyFollowsASupersedingRecoveryAfterItsExpiry` in `test/membership/recovery_test.go`.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestOnlyAPartysOperatorMovesItToARecovery` in `test/membership/recovery_test.go`.

@@ -10,4 +10,5 @@
   that has a batch from after the expiry, so it can abandon only batches that it could have abandoned while it was valid.
 - **Cost:** A node that returns after the expiry needs `proposal renew` if its superseded branch was written to after that, or if the quorum's statement depends on a key whose
   rotation the recovery undid and its party has not repeated. The node cannot tell either case from the attack.
-- **Test:** The three tests in `internal/network/integrity/retired_keys_test.go`.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestOnlyThePartysOwnKeyMovesANode` in `internal/network/anchor/machine_test.go`, and `TestStatementOfAnotherBranchStopsANodeUntilItsAnchorDecides` in `internal/network/anchor/machine_test.go`.

@@ -10,4 +10,5 @@
   [recovery-authority](../recovery-authority.md).
 - **Cost:** Abandoning a recorded proposal needs `--supersede`. The recovery file has version 2, peers exchange one more kind of notice, and earlier
   releases cannot read a new `recover-fork` proposal.
-- **Test:** `TestRecoveryNeedsAQuorumOfTheNewestMembership` in `internal/network/integrity/recovery_test.go`. The original reproduction passes.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestBranchWithoutTheCurrentQuorumStopsNoNode` in `internal/network/anchor/machine_test.go`.

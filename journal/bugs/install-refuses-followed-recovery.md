@@ -7,4 +7,5 @@
 - **Cause:** The check verified the peers' keys and checkpoints against the membership at the recovery.
 - **Fix:** It also accepts a peer that proves its key and its checkpoint with approved key changes. The checkpoint's changes must contain the recovery, and the peer must be a party node that accepts the node's key.
 - **Cost:** Up to two more connections per peer and attempt. Peers of the previous release send no such proofs, so they count only with the keys at the recovery.
-- **Test:** `TestInstallAcceptsAFollowedRecoveryAfterLaterKeyChanges` in `test/membership/install_test.go`. The file's other tests cover what stays refused.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestEmptyNodeWithAnAbandonedKeyFollowsARecoveryAfterLaterKeyChanges` in `test/membership/install_test.go`.

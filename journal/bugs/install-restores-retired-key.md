@@ -7,4 +7,5 @@
 - **Cause:** The command took the approval for the effect.
 - **Fix:** Before it changes a file, it requires that the node has accepted the recovery, or that a party node on the recovered log accepts the earlier key.
 - **Cost:** A refusal takes 15 s.
-- **Test:** `TestInstallOfAnUnusedRecoveryKeepsTheCurrentKey` in `test/membership/recovery_test.go`.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestOnlyAPartysOperatorMovesItToARecovery` in `test/membership/recovery_test.go`, and `TestPartyReturnsFromAnUnusedRecoveryWithItsRotatedKey` in `test/membership/recovery_test.go`.

@@ -7,4 +7,5 @@
 - **Cause:** The node skipped the authority check for a recovery in its membership file. `install` checked that a recovery took effect only if it [restored a key](install-restores-retired-key.md).
 - **Fix:** The node skips the check only if a quorum has countersigned the recovered ledger. `install` makes its check for every party node, [also an empty one](unused-recovery-stalls-empty-node.md).
 - **Cost:** A refusal takes 15 s. An installation no longer replaces the renewal of an expired recovery that has no quorum statement. The fix caused [another bug](membership-file-voids-recovery-statement.md), which is fixed too.
-- **Test:** `TestMembershipFileDoesNotAuthorizeAnUnusedRecovery` in `internal/network/integrity/recovery_test.go` and `TestInstallOfAnUnusedRecoveryKeepsTheCurrentLog` in `test/membership/recovery_test.go`.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestOnlyAPartysOperatorMovesItToARecovery` in `test/membership/recovery_test.go`.

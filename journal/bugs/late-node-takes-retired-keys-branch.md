@@ -1,6 +1,6 @@
 # A node that missed a log replacement took a branch that the retired keys signed
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Severity:** wrong answer
 - **Found by:** the project's own review.
 - **Symptom:** A party was down while all log nodes were replaced. The retired ones then ran from old disks, and the party committed on their branch with only
@@ -17,6 +17,5 @@
   Still open: a node takes the branch if no informed peer of this release answers within 1 s. That has no fix: the node then receives exactly what it would in a network that
   never replaced its log and whose other parties are down, where it must commit. A current membership file prevents it.
 - **Cost:** A new peer service. One connection per verifier and sibling at each start and after each outage, and a delay of 1 s if one of them hangs. One more small file in a pruned ledger.
-- **Test:** `TestLateNodeIgnoresARetiredLogThatRunsFromAnOldDisk` in `test/membership/retired_log_test.go`; `TestLateNodePrefersTheBranchThatRetiredItsLogKeys`,
-  `TestUndeliveredSuccessorStillExcludesRetiredLogKeys`, `TestPrunedSiblingProvesTheSuccessorWithoutItsVerifier` and the expected failure
-  `TestLateNodeRefusesRetiredLogKeysWithoutAnHonestPeer` in `internal/network/relay/successor_test.go`; `TestFallbackSourceCannotServeABranchOfRetiredLogKeys` in `fallback_test.go` beside it; `TestPrunedLedgerProvesItsLogReplacementWithoutItsSource` and two more in `internal/storage/ledger/replacement_test.go`.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism: the leader retires only a minority of the log keys per trust period, and a node that was down for longer needs a quorum of verifiers. The survey is gone.
+- **Test:** `TestLatePartyRefusesTheBranchOfRetiredLogNodes` in `test/simulation/branch_scenarios_test.go`, `TestNoMajorityOfLogNodesRetiresWithinATrustPeriod` in `internal/network/anchor/machine_test.go`, and `TestFallbackSourceCannotServeABranchOfRetiredLogKeys` in `internal/network/relay/fallback_test.go`.

@@ -9,4 +9,5 @@
 - **Fix:** If each recovery supersedes the other, the later authorization wins, subject to the usual checks of authority and age. So one side
   follows the other, or raises `conflicting_recovery` because those checks fail.
 - **Cost:** The order depends on the clocks of the machines that ran `create` and `renew`. The refusal names the time to exceed.
-- **Test:** `TestLaterAuthorizationReturnsToASupersededRecovery` in `internal/network/integrity/recovery_test.go`. The original reproduction passes.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestSecondQuorumStopsTheFirstBranchUntilItsPartyLeaves` in `test/membership/competing_branches_test.go`, and `TestPartyReturnsFromAnUnusedRecoveryWithItsRotatedKey` in `test/membership/recovery_test.go`.

@@ -7,4 +7,5 @@
 - **Cause:** A node restarts 200 ms after it accepts a recovery that its ledger lacks. Neither its status nor the stale label depended on that, and it could catch up meanwhile.
 - **Fix:** The node is stale from the acceptance until the restart. If its ledger reaches the recovery while that is being stored, it does not restart.
 - **Cost:** One lock per check of staleness.
-- **Test:** `TestNodeIsStaleBetweenAcceptingARecoveryAndItsRestart` in `internal/party/partynode/recovery_test.go`, and `TestRecoveryThatTheLedgerReachesDuringItsAcceptanceRequiresNoRestart` in `internal/network/integrity/supersession_test.go`.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestNodeIsStaleBetweenAcceptingAnAnchorAndItsRestart` in `internal/party/partynode/recovery_test.go`.

@@ -10,5 +10,5 @@
   `conflicting_recovery` if it can tell that it holds abandoned batches. Ignoring the recovery would have let it write to the old log.
   A recovery that supersedes the removal still applies.
 - **Cost:** A party admitted on the abandoned branch still reads that branch's rows, as stale ones.
-- **Test:** `TestRemovedPartyKeepsItsLedgerAfterARecovery` and `TestPartyAdmittedOnTheAbandonedBranchKeepsItsLedgerAndLeavesItsLog` in
-  `internal/network/integrity/recovery_test.go`. The admitted party was not tried on real processes. The original reproduction passes.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestPartiesReturnAfterARecoveryAbandonedTwoRotationsAndAnAdmission` in `test/membership/recovery_test.go`.

@@ -7,4 +7,5 @@
 - **Cause:** The nodes of the surviving branch refused its keys, so no connection could carry the evidence or the recovery.
 - **Fix:** The [comparison](../gossip.md#nodes-with-different-memberships) gives recoveries to a key of any branch, so the party leaves the abandoned log.
 - **Cost:** The surviving branch does not record the party's keys, so its nodes get no batches until it does.
-- **Test:** `TestComparisonOffersRecoveriesToAKeyOfAnotherBranch` in `internal/network/integrity/comparison_test.go`. The original reproduction cuts only the links between verifiers, so the replica nodes prove the fork during its set-up and the set-up fails. A copy that also cuts the replica nodes' links passes.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestComparisonOffersStatementsToAKeyOfAnotherBranch` in `internal/network/integrity/comparison_test.go`, and `TestRecoveryReachesALatePartyAfterKeyRotations` in `test/tamper/key_change_test.go`.

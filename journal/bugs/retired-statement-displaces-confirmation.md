@@ -7,4 +7,5 @@
 - **Cause:** Only `checkAuthority` checked for retired keys. The three paths that store a statement did not.
 - **Fix:** `acceptRecovery` drops such a statement before any use.
 - **Cost:** A node also drops a genuine statement whose signers have since rotated their keys, until a verifier attaches a newer one.
-- **Test:** `TestStatementOfRetiredKeysDoesNotDisplaceARecoverysConfirmation` in `internal/network/integrity/retired_keys_test.go`.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestOnlyAPartysOperatorMovesItToARecovery` in `test/membership/recovery_test.go`.

@@ -9,5 +9,5 @@
 - **Fix:** Any recorded proposal voids the recovery. Its authorization expires after 72 hours by default, unless a quorum has countersigned the new
   epoch.
 - **Cost:** A slow approval needs `proposal renew`.
-- **Test:** `TestRecordedProposalVoidsAnApprovedRecovery` and `TestRecoveryExpiresUnlessAQuorumCountersignedItsEpoch` in
-  `internal/network/integrity/recovery_test.go`. The original reproduction passes.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestOnlyAPartysOperatorMovesItToARecovery` in `test/membership/recovery_test.go`.

@@ -7,4 +7,5 @@
 - **Cause:** The relay compared only epoch numbers, which competing recoveries share. It accepted the batches of a sibling that had not yet restarted, and their membership led the node back to the superseded log.
 - **Fix:** The relay refuses batches under a checkpoint whose history has a change that the stored recovery supersedes.
 - **Cost:** One lock per received group of batches.
-- **Test:** `TestNodeDoesNotCopyASupersededBranchFromASlowerSibling` in `test/membership/supersession_test.go`.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestSecondQuorumStopsTheFirstBranchUntilItsPartyLeaves` in `test/membership/competing_branches_test.go`.

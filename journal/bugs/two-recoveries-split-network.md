@@ -8,5 +8,5 @@
 - **Fix:** Both sides raise `conflicting_recovery`. `proposal renew --supersede` moves one side to the other, whose receipts then get the verdict
   `abandoned`.
 - **Cost:** Writes continue on both sides until the parties decide. Stopping them would let the holder of any unused approval halt the network.
-- **Test:** `TestRenewedRecoveryEndsASplitIntoTwoEpochs` in `test/membership/recovery_test.go`, and `TestSecondRecoveryOfAnEpochMustSupersedeTheFirst`
-  in `internal/network/integrity/recovery_test.go`. The original reproduction passes.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestSecondQuorumStopsTheFirstBranchUntilItsPartyLeaves` in `test/membership/competing_branches_test.go`.

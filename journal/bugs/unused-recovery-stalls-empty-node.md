@@ -7,4 +7,5 @@
 - **Cause:** `install` exempted a node without data from its check that the recovery took effect. The node dialed log nodes that never ran.
 - **Fix:** The exemption is gone, so the command refuses and changes no file.
 - **Cost:** A recovery can be installed on an empty party node only after its submission.
-- **Test:** `TestInstallOnAnEmptyNodeRequiresASubmittedRecovery` in `test/membership/join_test.go`.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestEmptyNodesFollowARecoveryWithoutAnOperator` in `test/membership/install_test.go`, and `TestPartyReturnsFromAnUnusedRecoveryWithItsRotatedKey` in `test/membership/recovery_test.go`.

@@ -9,4 +9,5 @@
 - **Fix:** While it refuses a recovery, a node compares with every party node, and takes a quorum statement from the verifiers' join points, which f416a5f
   serves too. It raises the alarm only if it still refuses after 5 s.
 - **Cost:** The alarm comes 5 to 8 s later. While the parties are split, each node makes one connection per party node every 30 s.
-- **Test:** `TestUpgradedReplicaFollowsARecoveryFromVerifiersOfThePreviousRelease` in `test/upgrade/recovery_test.go`. The original reproduction passes.
+- **Later:** [Anchors](../trust-anchors.md) replaced this mechanism.
+- **Test:** `TestUpgradedNodesKeepAndContinueARecoveryOfThePreviousRelease` in `test/upgrade/recovery_test.go`.

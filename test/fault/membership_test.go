@@ -67,7 +67,9 @@ func (r *Round) killDuringRotation(role proof.Role) any {
 // killDuringLogReplacement gives the successor its predecessor's name and address, so that the proxies keep applying.
 func (r *Round) killDuringLogReplacement() any {
 	r.RecoverNow()
-	original := DrawElement(r.Random, r.getProcesses().Genesis.LogNodes)
+	// Within a trust period, the leader replaces only a minority and its successors.
+	logNodes := r.getProcesses().Genesis.LogNodes
+	original := DrawElement(r.Random, logNodes[:len(logNodes)/2])
 	replaced, directory := r.Network.GetNode(original.Name), filepath.Join(r.t.TempDir(), "successor")
 	clustertest.RunSuccessfully(r.t, "vinterdb", "key", "init-log", original.Name, "--output", directory, "--address", original.Address)
 	submitArguments := r.getProcesses().ApproveProposal("party1-replica1", "replace-log", original.Name, filepath.Join(directory, governance.DescriptorFileName))

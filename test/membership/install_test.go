@@ -3,24 +3,15 @@ package membership_test
 import (
 	"syscall"
 	"testing"
-
-	"github.com/stretchr/testify/require"
-
-	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 )
 
 func TestEmptyNodeWithAnAbandonedKeyFollowsARecoveryAfterLaterKeyChanges(t *testing.T) {
 	t.Parallel()
-	approvers := []string{"farm", "mill"}
+	approvers, logNames := []string{"farm", "mill"}, []string{"new1", "new2", "new3"}
 	running := []string{firstReplica, "farm-replica2", "farm-verifier", "mill-replica1", "mill-verifier"}
 	for name, changeKeys := range map[string]func(*consortium){
 		"log replacement": func(c *consortium) {
-			descriptor := c.initLogNode("successor")
-			copies := c.collectApprovals(firstReplica, approvers, "replace-log", "new1", descriptor)
-			submission := clustertest.NewCommand(c.t, "vinterdb", append([]string{"proposal", "submit", "--config", c.getConfigPath(firstReplica)}, copies...)...)
-			require.NoError(c.t, submission.Start())
-			c.joinNetwork(descriptor, copies)
-			require.NoError(c.t, submission.Wait())
+			c.replaceLogNode("new1", approvers...)
 			c.stopNodes(syscall.SIGTERM, "new1")
 		},
 		"key rotations": func(c *consortium) {
@@ -40,8 +31,13 @@ func TestEmptyNodeWithAnAbandonedKeyFollowsARecoveryAfterLaterKeyChanges(t *test
 			c.stopNodes(syscall.SIGTERM, returning, "log1")
 			c.eraseDisk(returning)
 			c.startStaleNodes(running...)
-			followed := c.collectApprovals("farm-verifier", approvers, c.listRecoveryArguments("new1")...)
-			c.recoverLog("new1", "farm-verifier", followed, "mill-verifier")
+			followed := c.collectApprovals("farm-verifier", approvers, c.listRecoveryArguments(logNames...)...)
+			c.stopNodes(syscall.SIGTERM, "farm-verifier")
+			for _, name := range logNames {
+				c.rebuildLog(name, "farm-verifier", followed)
+			}
+			c.installAnchors(followed, "farm-verifier", "mill-verifier")
+			c.startNodes(append(logNames, "farm-verifier")...)
 			c.waitForEpoch(2, running...)
 			changeKeys(c)
 			c.waitForEpoch(2, running...)

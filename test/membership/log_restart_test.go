@@ -1,8 +1,8 @@
 package membership_test
 
 import (
+	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -54,28 +54,8 @@ func TestLosingLogLeaderFailsNoCommit(t *testing.T) {
 	}
 }
 
-func TestLogNodeWithAnOldDiskFindsTheSuccessorsOfAllItsPeers(t *testing.T) {
-	t.Parallel()
-	parties := []string{"farm"}
-	c := foundConsortium(t, parties, []string{"log1", "log2", "log3"})
-	c.stopNodes(syscall.SIGTERM, "log3")
-	dataDirectory, oldDisk := c.loadConfig("log3").DataDirectory, filepath.Join(t.TempDir(), "old")
-	require.NoError(t, os.CopyFS(oldDisk, os.DirFS(dataDirectory)))
-	c.startNodes("log3")
-	for _, name := range []string{"log1", "log2"} {
-		descriptor := c.initLogNode("new" + name)
-		copies := c.collectApprovals(firstReplica, parties, "replace-log", name, descriptor)
-		c.submitProposal(firstReplica, copies)
-		c.joinNetwork(descriptor, copies)
-		c.stopNodes(syscall.SIGTERM, name)
-	}
-
-	for _, disk := range []string{oldDisk, t.TempDir()} {
-		c.stopNodes(syscall.SIGKILL, "log3")
-		require.NoError(t, os.RemoveAll(dataDirectory))
-		require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(disk)))
-		c.startNodes("log3")
-	}
-	c.stopNodes(syscall.SIGTERM, "newlog1")
-	c.insertEvent(firstReplica, 1, "farm-verifier")
+// removeHighWaterMark does what a reboot of the log node's machine does.
+func (c *consortium) removeHighWaterMark(name string) {
+	identity := c.loadIdentity(name)
+	require.NoError(c.t, os.RemoveAll(fmt.Sprintf("/dev/shm/vinterdb-%d/%s-%d.mark", os.Getuid(), identity.InitialMembership.NetworkID, identity.Self.ID)))
 }

@@ -120,44 +120,47 @@ func (c *consortium) requireCutOff(name string) {
 
 func TestReplaceLogNodes(t *testing.T) {
 	t.Parallel()
-	for _, originalNames := range [][]string{{"log1"}, {"log1", "log2", "log3"}} {
-		t.Run(strconv.Itoa(len(originalNames)), func(t *testing.T) {
-			c := foundConsortium(t, []string{"farm"}, originalNames)
-			oldReceipt := c.execute(firstReplica, "INSERT INTO events (id) VALUES (-1)")
-			// A single log node pauses until its successor runs, so only the larger log is under load.
-			stopLoad := func(...string) {}
-			if len(originalNames) > 1 {
-				stopLoad = c.startLoad()
-			}
-			for _, name := range append(originalNames, "newlog1") {
-				isAlreadyStopped := name == "log2"
-				if isAlreadyStopped {
-					c.stopNodes(syscall.SIGTERM, name)
-				}
-				descriptor := c.initLogNode("new" + name)
-				copies := c.collectApprovals(firstReplica, []string{"farm"}, "replace-log", name, descriptor)
-				submission := clustertest.NewCommand(t, "vinterdb", "proposal", "submit", copies[0], "--config", c.getConfigPath(firstReplica))
-				submission.Stderr = t.Output()
-				require.NoError(t, submission.Start())
-				c.joinNetwork(descriptor, copies)
-				require.NoError(t, submission.Wait())
-				if !isAlreadyStopped {
-					c.stopNodes(syscall.SIGKILL, name)
-				}
-			}
-			stopLoad("farm-replica2")
-			if len(originalNames) == 1 {
-				// The last heartbeat from before the pause can expire just ahead of the successor's first.
-				db := c.openDB(firstReplica)
-				clustertest.WaitUntil(t, func() error {
-					return db.QueryRow("SELECT id FROM events WHERE NOT LEDGER_IS_STALE()").Scan(new(int))
-				})
-			}
-			c.requireHealthy(0)
-			c.runAudit("verify", oldReceipt, "--expect", "committed", "--allow-attested")
-			c.runAudit("verify", c.execute(firstReplica, "INSERT INTO events (id) VALUES (-2)"), "--expect", "committed", "--allow-attested")
-		})
+	c := foundConsortium(t, []string{"farm"}, []string{"log1", "log2", "log3", "log4", "log5"})
+	oldReceipt := c.execute(firstReplica, "INSERT INTO events (id) VALUES (-1)")
+	stopLoad := c.startLoad()
+	for _, name := range []string{"log1", "log2", "newlog1", "newlog2"} {
+		isAlreadyStopped := name == "log2"
+		if isAlreadyStopped {
+			c.stopNodes(syscall.SIGTERM, name)
+		}
+		c.replaceLogNode(name, "farm")
+		if !isAlreadyStopped {
+			c.stopNodes(syscall.SIGKILL, name)
+		}
 	}
+	c.requireRefusedReplacement("log3", "within trust_period_hours")
+	stopLoad("farm-replica2")
+	c.requireHealthy(0)
+	c.runAudit("verify", oldReceipt, "--expect", "committed", "--allow-attested")
+	c.runAudit("verify", c.execute(firstReplica, "INSERT INTO events (id) VALUES (-2)"), "--expect", "committed", "--allow-attested")
+}
+
+func TestOnlyARecoveryReplacesASingleLogNode(t *testing.T) {
+	t.Parallel()
+	c := foundConsortium(t, []string{"farm"}, []string{"log1"})
+	c.requireRefusedReplacement("log1", "recover-fork")
+	c.insertEvent(firstReplica, 1)
+}
+
+// replaceLogNode starts a successor whose name has the prefix "new", while the proposal is being submitted.
+func (c *consortium) replaceLogNode(name string, approvers ...string) {
+	descriptor := c.initLogNode("new" + name)
+	copies := c.collectApprovals(firstReplica, approvers, "replace-log", name, descriptor)
+	submission := clustertest.NewCommand(c.t, "vinterdb", append([]string{"proposal", "submit", "--config", c.getConfigPath(firstReplica)}, copies...)...)
+	submission.Stderr = c.t.Output()
+	require.NoError(c.t, submission.Start())
+	c.joinNetwork(descriptor, copies)
+	require.NoError(c.t, submission.Wait())
+}
+
+func (c *consortium) requireRefusedReplacement(name, expectedReason string) {
+	copies := c.collectApprovals(firstReplica, []string{"farm"}, "replace-log", name, c.initLogNode("refused"))
+	c.requireRefusal(expectedReason, "proposal", "submit", copies[0], "--config", c.getConfigPath(firstReplica))
 }
 
 func (c *consortium) proveRow(verifier string, id int) (proofPath string) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/network/anchor"
@@ -19,10 +18,6 @@ import (
 
 // observationTime lets the nodes of a scenario reach their final branch.
 const observationTime = 15 * time.Second
-
-func runOpenBug(t *testing.T, journalPath string, findViolation func(*simulation) error) {
-	runScenario(t, func(s *simulation) { bugtest.ExpectFailure(s.t, journalPath, findViolation(s)) })
-}
 
 func (s *simulation) listPartyNodes(parties ...string) (nodes []cluster.Node) {
 	for _, party := range parties {
@@ -57,7 +52,7 @@ func (s *simulation) checkCurrentOrStale(replica cluster.Node, acknowledged mark
 }
 
 func TestLatePartyRefusesTheBranchOfRetiredLogNodes(t *testing.T) {
-	runOpenBug(t, "journal/bugs/late-node-takes-retired-keys-branch.md", func(s *simulation) error {
+	runScenario(t, func(s *simulation) {
 		late, logNodes := s.listPartyNodes("party3"), s.Network.ListNodes(proof.RoleLog)
 		s.Network.KillNodes(cluster.ListNames(late)...)
 		var retired []*machine
@@ -71,7 +66,64 @@ func TestLatePartyRefusesTheBranchOfRetiredLogNodes(t *testing.T) {
 		acknowledged := s.synchronizeNodes(informed)
 		s.Network.KillNodes(cluster.ListNames(slices.Concat(informed, logNodes))...)
 		s.startMachines(slices.Concat(retired, s.listMachines(late))...)
-		return s.checkCurrentOrStale(late[0], acknowledged)
+		require.NoError(s.t, s.checkCurrentOrStale(late[0], acknowledged))
+		s.waitForBranchState(late, anchor.Unconfirmed)
+
+		// The late party has copied the retired log's batches, so no quorum confirms it.
+		for _, m := range retired {
+			m.kill()
+		}
+		s.startMachines(s.listMachines(slices.Concat(informed, logNodes))...)
+		s.waitForEpoch(informed, 1)
+		require.NoError(s.t, s.checkCurrentOrStale(late[0], acknowledged))
+		s.followLedgerOf(s.getMachine("party1-verifier"), s.getMachine(late[0].Name))
+		s.requireMarker(acknowledged)
+	})
+}
+
+func TestNodesResumeWithoutAnOperatorAfterTheTrustPeriod(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		acknowledged, replicas := s.synchronizeNodes(s.listRunningPartyNodes()), s.Network.ListNodes(proof.RoleReplica)
+		verifierNames := cluster.ListNames(s.Network.ListNodes(proof.RoleVerifier))
+		s.Network.KillNodes(verifierNames...)
+		for range 3 {
+			s.skipTime(s.genesis.Limits.TrustPeriod() * 3 / 4)
+			time.Sleep(3 * time.Second)
+		}
+		s.waitForBranchState(replicas, anchor.Following) // An idle network needs no verifier.
+		s.Network.KillNodes(replicas[0].Name)
+		s.Network.EraseDisk(replicas[0].Name)
+		s.startMachines(s.getMachine(replicas[0].Name))
+		s.requireMarker(acknowledged)
+
+		s.Network.KillNodes(cluster.ListNames(s.Network.ListAllNodes())...)
+		s.skipTime(10 * s.genesis.Limits.TrustPeriod())
+		s.Network.EraseDisk(replicas[0].Name)
+		s.Network.EraseDisk(verifierNames[0])
+		s.startMachines(s.listMachines(slices.Concat(replicas, s.Network.ListNodes(proof.RoleLog)))...)
+		s.startMachines(s.getMachine(verifierNames[0]))
+		time.Sleep(observationTime)
+		s.waitForBranchState(s.listRunningPartyNodes(), anchor.Unconfirmed)
+		s.startMachines(s.getMachine(verifierNames[1]))
+		s.requireMarker(acknowledged)
+	})
+}
+
+func TestLogNodeWithAnOldDiskFindsTheSuccessorsOfAllItsPeers(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		logNodes := s.listMachines(s.Network.ListNodes(proof.RoleLog))
+		old := logNodes[0].clone()
+		for _, peer := range logNodes[1:] {
+			s.replaceLogNode(peer, s.getMachine("party1-verifier"), func(submit func()) { submit() })
+		}
+		logNodes[0].kill()
+		s.setMachines(old)
+		s.Network.StartAll()
+		old.kill()
+		s.Network.EraseDisk(old.Name)
+		s.Network.StartAll()
+		s.Network.KillNodes(cluster.ListNames(s.Network.ListNodes(proof.RoleLog)[1 : 1+len(logNodes)/2])...)
+		s.synchronizeNodes(s.listRunningPartyNodes())
 	})
 }
 

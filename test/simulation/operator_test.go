@@ -99,6 +99,10 @@ func (s *simulation) replaceLogNode(predecessor, through *machine, runSubmission
 	s.LogEvent("replacing %s", predecessor.Name)
 	isReady := func(status httpapi.Status) bool { return status.Ready }
 	s.waitForStatuses(s.Network.ListNodes(proof.RoleLog), isReady)
+	if !s.recentlyReplaced[predecessor.Name] && len(s.recentlyReplaced) == s.plan.logNodeCount/2 {
+		s.skipTrustPeriod()
+	}
+	s.recentlyReplaced[predecessor.Name] = true
 	s.synchronizeNodes(s.listRunningPartyNodes())
 	created := s.createLogNode(predecessor.Name)
 	proposal := s.createProposal(through, governance.BuildLogNodeReplacement, predecessor.Name, created.getDescriptorPath())
@@ -110,6 +114,23 @@ func (s *simulation) replaceLogNode(predecessor, through *machine, runSubmission
 	s.waitForStatuses(s.Network.ListNodes(proof.RoleLog), isReady)
 	predecessor.kill()
 	s.Statistics.AddCount("log node replacements", 1)
+}
+
+// skipTrustPeriod advances all wall clocks beyond the trust period, in steps after which the running nodes are still within theirs.
+func (s *simulation) skipTrustPeriod() {
+	const stepCount = 3
+	s.LogEvent("a trust period passes")
+	for range stepCount {
+		s.skipTime(s.genesis.Limits.TrustPeriod()/stepCount + time.Minute)
+		s.synchronizeNodes(s.listRunningPartyNodes())
+		time.Sleep(2 * time.Second)
+	}
+	clear(s.recentlyReplaced)
+}
+
+func (s *simulation) skipTime(duration time.Duration) {
+	s.skippedTime.Add(int64(duration))
+	s.Statistics.AddCount("jumps of all clocks", 1)
 }
 
 // writeMembershipFile returns the path of a current membership file.

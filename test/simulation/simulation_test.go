@@ -115,6 +115,8 @@ type simulation struct {
 	*network
 	lastMarkerID       int64
 	hasAccusedVerifier bool
+	// recentlyReplaced holds the names of the log nodes that were replaced within the trust period.
+	recentlyReplaced map[string]bool
 }
 
 // runSeed starts the network and calls runSchedule. synctest fails the test if a
@@ -131,7 +133,7 @@ func runSeed(t *testing.T, planned plan, runSchedule func(*simulation)) {
 			go collectGarbageWhileIdle(t.Context())
 		}
 		n := newNetwork(t, planned, *seedDirectory)
-		s := &simulation{Session: fault.NewSession(t, n, planned.workload, statistics), network: n}
+		s := &simulation{Session: fault.NewSession(t, n, planned.workload, statistics), network: n, recentlyReplaced: map[string]bool{}}
 		_, err := s.Network.Dial("party1-replica1").Exec("CREATE TABLE markers (id BIGINT PRIMARY KEY, repetitions BIGINT NOT NULL)")
 		require.NoError(t, err)
 		runSchedule(s)

@@ -13,7 +13,7 @@ import (
 
 const (
 	documentType     proof.DocumentType = "anchor"
-	signatureContext                    = "vinterdb/4/anchor"
+	signatureContext string             = "vinterdb/4/anchor"
 )
 
 // Chain is a list of configuration changes in ledger order, and the membership after them.

@@ -99,6 +99,8 @@ func (machine *Machine) GetState(now proof.Timestamp) State {
 		return Unconfirmed
 	case machine.isAwaitingQuorum():
 		return AwaitingQuorum
+	case !machine.hasKnownChanges():
+		return Unconfirmed
 	}
 	return Following
 }
@@ -112,6 +114,11 @@ func (machine *Machine) IsConfirmed(now proof.Timestamp) bool {
 func (machine *Machine) isAwaitingQuorum() bool {
 	change := machine.chain.FindBranchChange()
 	return change != nil && machine.record.Statement == nil && (change.Action.ChangeBranch != nil || machine.anchor != nil && machine.anchor.startsBranch())
+}
+
+// hasKnownChanges is false for a ledger whose log keys the node may know to be retired, which a misled sibling can serve.
+func (machine *Machine) hasKnownChanges() bool {
+	return machine.ledger.Membership().Latest().HasQuorumHash(machine.chain.Membership.GetQuorumHash())
 }
 
 func (machine *Machine) isLedgerOnBranch() bool {

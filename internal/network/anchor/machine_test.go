@@ -178,8 +178,11 @@ func TestEmptyLedgerKeepsTheBranchKeysAndPeriodOfTheRecord(t *testing.T) {
 	machine := startMachine(ledger, nil, anchor.Record{}, start.Add(period/2))
 	_, err := machine.AcceptStatement(ledger.countersign())
 	require.NoError(t, err)
-	emptied := startMachine(newLedger(t), nil, machine.GetRecord(), start.Add(period))
+	refilled := newLedger(t)
+	emptied := startMachine(refilled, nil, machine.GetRecord(), start.Add(period))
 	require.Equal(t, ledger.history.Latest().Hash, emptied.GetMembership().Hash)
+	require.Equal(t, anchor.Unconfirmed, emptied.GetState(start.Add(period)))
+	*refilled = *ledger
 	require.Equal(t, anchor.Following, emptied.GetState(start.Add(period)))
 }
 

@@ -162,6 +162,9 @@ func (follower *Follower) DescribeState() string {
 	case anchor.Stopped:
 		return "a quorum follows another branch; the operator must decide with `vinterdb anchor`"
 	case anchor.Unconfirmed:
+		if len(follower.view.Load().awaitedVerifiers) == 0 {
+			return "catching up: the ledger is shorter than the one that this node knows"
+		}
 		return "catching up: waiting for a quorum of verifiers to confirm the ledger"
 	case anchor.AwaitingQuorum:
 		return "waiting for a quorum to countersign the new branch"

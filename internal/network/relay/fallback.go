@@ -77,7 +77,7 @@ func (subscriber *Subscriber) findUnknownLogNodes(ctx context.Context) []proof.N
 	if len(successors) == 0 {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(successors[0].membership.LogNodes), func(peer proof.Node) bool { return slices.Contains(known.LogNodes, peer) })
+	return slices.DeleteFunc(slices.Clone(successors[0].LogNodes), func(peer proof.Node) bool { return slices.Contains(known.LogNodes, peer) })
 }
 
 // needsFallback is true until heartbeats resume and, if isStalled, the ledger has reached a recent one.

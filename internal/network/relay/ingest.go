@@ -82,12 +82,10 @@ func (subscriber *Subscriber) ingestGroup(batches []*proof.Batch, commit []byte,
 		return err
 	}
 	// Otherwise a source could serve a branch that log keys signed which this node knows to be retired.
-	expected := subscriber.getSuccessor()
-	if expected == nil && needsCurrentKeys {
-		expected = endpoint.Membership()
-	}
-	if err := checkLogKeys(&checkpoint, history, expected); err != nil {
-		return err
+	if needsCurrentKeys {
+		if err := checkLogKeys(&checkpoint, history, endpoint.Membership()); err != nil {
+			return err
+		}
 	}
 	if checkBranch := subscriber.config.CheckBranch; checkBranch != nil {
 		if err := checkBranch(history); err != nil {

@@ -177,9 +177,6 @@ func (sources *sourceSet) takeNextRange() (receivedRange, context.Context) {
 
 // acceptGroup appends the new batches of group if they are valid.
 func (subscriber *Subscriber) acceptGroup(ctx context.Context, group receivedGroup) error {
-	if err := subscriber.recordContact(ctx); err != nil {
-		return err
-	}
 	if waitForSpace := subscriber.config.WaitForSpace; waitForSpace != nil {
 		byteCount := 0
 		for _, batch := range group.batches {

@@ -138,8 +138,7 @@ func (receiver *statusReceiver) handleHeartbeat(ctx context.Context, reply statu
 	isTimely := now.Sub(confirmation.ConfirmedAt) <= maxHeartbeatAge
 	confirmation.isFromSibling = receiver.kind == fetcher.Sibling
 	receiver.sources.runBlocking(func() fetcher.Event {
-		// The ledger is behind a successor's checkpoint, whatever a log with the earlier keys claims.
-		if err = subscriber.recordContact(ctx); err != nil || subscriber.getSuccessor() == nil && !subscriber.freshness.addConfirmation(confirmation) || !isTimely {
+		if !subscriber.freshness.addConfirmation(confirmation) || !isTimely {
 			return nil
 		}
 		return fetcher.Heartbeat{Source: receiver.id, Term: confirmation.Term}

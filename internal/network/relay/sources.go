@@ -190,7 +190,7 @@ func (sources *sourceSet) inspectFallback(peer proof.Node) (height proof.Height,
 	return 0, false
 }
 
-// runBlocking runs accept, which may wait for the disk or for a survey. The machine blames no source for that time.
+// runBlocking runs accept, which may wait for the disk. The machine blames no source for that time.
 func (sources *sourceSet) runBlocking(accept func() (result fetcher.Event)) {
 	sources.mutex.Lock()
 	if sources.busyCount++; sources.busyCount == 1 {

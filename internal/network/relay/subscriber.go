@@ -58,7 +58,6 @@ type Subscriber struct {
 	receivedHeight atomic.Uint64
 	unsyncedBytes  atomic.Int64
 	sources        *sourceSet
-	survey         successorSurvey
 	// prunedCheckpoints is the queue of comparePrunedCheckpoints.
 	prunedCheckpoints chan peerCheckpoint
 
@@ -79,7 +78,6 @@ type arrival struct {
 // NewSubscriber returns a subscriber, which is stale until Run has received a heartbeat.
 func NewSubscriber(config SubscriberConfig) *Subscriber {
 	subscriber := &Subscriber{config: config, prunedCheckpoints: make(chan peerCheckpoint, 1)}
-	subscriber.survey.results = make(chan struct{}, 1)
 	subscriber.freshness = freshnessTracker{store: config.Store, onMatch: subscriber.handleMatch}
 	if subscriber.sources = newSourceSet(subscriber); config.Server != nil {
 		config.Server.sources.Store(subscriber.sources)
@@ -94,7 +92,6 @@ func (subscriber *Subscriber) Run(ctx context.Context) error {
 	group.Go(func() error { return subscriber.syncPeriodically(ctx) })
 	group.Go(func() error { return subscriber.sources.run(ctx) })
 	group.Go(func() error { return subscriber.followFallbackSources(ctx) })
-	group.Go(func() error { return subscriber.followSuccessors(ctx) })
 	group.Go(func() error { return subscriber.comparePrunedCheckpoints(ctx) })
 	return group.Wait()
 }

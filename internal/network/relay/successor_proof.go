@@ -18,15 +18,6 @@ const (
 	frameSuccessor       byte = 1
 )
 
-// successor is the membership after a replacement of a log node. Its log nodes signed a log that has the replacement.
-type successor struct {
-	membership *proof.Membership
-	// changeHeight is that of the batch with the replacement.
-	changeHeight proof.Height
-	// holder is the peer that proved it.
-	holder proof.Node
-}
-
 func (server *Server) serveSuccessor(_ context.Context, conn *transport.Conn) error {
 	_, request, err := conn.Receive(receiveTimeout)
 	if err != nil {
@@ -70,8 +61,8 @@ func (server *Server) encodeSuccessor(quorumHash proof.Hash) ([]byte, error) {
 	return proof.AppendHashes(canon.AppendBytes(buffer, proven.Header.Append(nil)), proven.LogPath), err
 }
 
-// fetchSuccessor returns the successor of known that peer proves, or nil if it has none.
-func fetchSuccessor(ctx context.Context, endpoint *transport.Endpoint, peer proof.Node, known *proof.Membership) (found *successor, _ error) {
+// fetchSuccessor returns the membership after the last replacement of a log node that peer proves to follow known, or nil if it has none.
+func fetchSuccessor(ctx context.Context, endpoint *transport.Endpoint, peer proof.Node, known *proof.Membership) (found *proof.Membership, _ error) {
 	err := endpoint.CallAnyKey(ctx, peer, successorServiceName, func(_ context.Context, conn *transport.Conn) error {
 		quorumHash := known.GetQuorumHash()
 		if err := conn.Send(frameSuccessor, quorumHash[:]); err != nil {
@@ -81,9 +72,7 @@ func fetchSuccessor(ctx context.Context, endpoint *transport.Endpoint, peer proo
 		if err != nil || len(reply) == 0 {
 			return err
 		}
-		if found, err = verifySuccessor(reply, known); err == nil {
-			found.holder = peer
-		}
+		found, err = verifySuccessor(reply, known)
 		return err
 	})
 	return found, err
@@ -91,7 +80,7 @@ func fetchSuccessor(ctx context.Context, endpoint *transport.Endpoint, peer proo
 
 // verifySuccessor needs both of its checks. The changes alone prove nothing, because a forged branch can carry the genuine
 // ones. Nor does the checkpoint, because an approved log node whose change was never recorded can add its signature to any.
-func verifySuccessor(encoded []byte, known *proof.Membership) (*successor, error) {
+func verifySuccessor(encoded []byte, known *proof.Membership) (*proof.Membership, error) {
 	reader := canon.NewReader(encoded)
 	checkpoint := proof.ReadCheckpoint(&reader)
 	var changes proof.KeyChanges
@@ -103,7 +92,7 @@ func verifySuccessor(encoded []byte, known *proof.Membership) (*successor, error
 	if err := errors.Join(headerErr, reader.Finish()); err != nil {
 		return nil, err
 	}
-	// A node changes its epoch only through a recovery's authorization.
+	// A node changes its epoch only for an anchor.
 	if len(changes) == 0 || changes[len(changes)-1].Action.ReplaceLogNode == nil || slices.ContainsFunc(changes, func(change proof.ConfigChange) bool {
 		return change.Action.SetPartyNodes != nil || change.Action.GetBranchChange() != nil || known.HasApplied(&change)
 	}) {
@@ -119,5 +108,5 @@ func verifySuccessor(encoded []byte, known *proof.Membership) (*successor, error
 	if last := &changes[len(changes)-1]; last.ProposalHash() != membership.GetQuorumHash() || last.Hash() != header.ConfigChangeHash {
 		return nil, proof.NewInvalidError("the batch at height=%d does not have the last change", header.Height)
 	}
-	return &successor{membership: membership, changeHeight: header.Height}, nil
+	return membership, nil
 }

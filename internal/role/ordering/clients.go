@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -217,7 +218,7 @@ func (service *logNode) ObservePartyClock(party proof.PartyID, wallClock proof.T
 }
 
 func (service *logNode) Propose(client consensus.Client, requestID uint64, change *proof.ConfigChange) {
-	if err := service.checkActivation(change); err != nil {
+	if err := errors.Join(service.checkActivation(change), service.checkReplacement(change)); err != nil {
 		client.SendReply(logclient.Reply{RequestID: requestID, Code: logclient.CodeInvalid, Detail: err.Error()})
 		return
 	}
