@@ -124,3 +124,26 @@ At b176bf6d, on new VMs: one run of `--constraints --rules` with three steps of 
 
 **Question.** The VMs differ more between runs than most changes do. What does each of these gain on the same 165 VMs: one write per frame, half the submission budget, a batch gap of 6 instead of 3,
 siblings' promises, execution before the checkpoint, and no wait for the siblings' commits after a transaction's first statement? Does TCP's congestion control cause the tail of `deliver`, and which delays are common to all parties?
+
+At c1af7021, with switches that all nodes derived from their clocks: 33 slots of 5 s, in a fractional factorial design in which each factor is on in half of the slots. The load was 40,000 tx/s with constraints and rules.
+All checks passed. These VMs had half the steal time of the previous ones. Over the whole run, the p50 was 60 and the p99 140, beside a floor of 36 and 65.
+
+| Mean effect of | p50 | p99 of a second, % | Replica node's CPU, % of a core | Log machine's, with its tunnel | Stage that changed | Decision |
+|---|--:|--:|--:|--:|---|---|
+| One write per frame instead of one per 16 KiB | +1.0 | -5 | -2 | **-14** | None | Kept |
+| 9,000 submissions a second instead of 18,000 | +1.4 | -16 | **-8** | **-13** | `queue` +3.3, `submit` -1.2 | Undecided |
+| A batch gap of 6 instead of 3 | **+4.2** | +19 | **-13** | **-38** | `submit` +1.5, `replay` +1.6 | Rejected |
+| Only a transaction's first statement waits | -0.8 | -11 | +4 | -4 | None | Undecided |
+| [Promises](read-your-writes.md#siblings-that-lag) | +0.2 | +10 | -1 | -1 | `siblings` -0.2 | Kept for parties with two slow nodes |
+| Execution before the checkpoint | -1.1 | -3 | -2 | -2 | `replay` -0.5 | Kept |
+| Standard error | 1.1 | 10 | 3 | 2.4 | 0.1 to 0.3 | |
+
+Only the bold figures exceed two standard errors. The mean replica node used 161% of a core, and the mean log machine 233%.
+
+- **BBR caused the tail of the distant parties.** The VMs default to it, and the connections between the log and the even parties were switched to CUBIC. Most odd parties at 30 ms or more had a `deliver` of 80 to 150
+  every 10 to 15 s, which is the period of BBR's probe of the round trip. It limits a connection to four packets for 200 ms. The 99th percentile of a half second's highest `deliver` was 99 with BBR and 39 with CUBIC.
+  At 40 ms, the odd parties' p99 was 135 to 164, and that of the even ones 97 to 112, apart from one with three slow VMs. An [earlier test](commit-path.md#changes) had compared only medians, in runs of 10 s, and dropped CUBIC.
+- **Execution before the checkpoint gains little**, against an expected 3. The checkpoint travels behind its batch, whose compression, transfer and decoding use up most of the 3.5 that replication takes.
+- **Delays common to all parties were rare**: four half seconds in 170 s had a stage of 28 or more at most machines, all in the log. The leadership did not move.
+- **One verifier fell 68 s behind.** Its VM had 2 cores of steal time, and it used 1.6 of the others. No other verifier was behind at the end.
+- **A replay lag of 100 to 300 became a p99 of 1 to 3 s** at three machines, for a few seconds each. Every statement waits for the lag, so the generator runs out of connections.

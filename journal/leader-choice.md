@@ -36,3 +36,11 @@ At forty parties the leadership ended on the one log machine with 0.3 cores of s
 | Forget a node's round trip as the leader after 30 s | At forty parties, a machine that had led at 20 ms offered 3 ms between two runs, got the leadership back, and lost it again when the load resumed | Up to 10 ms of it lasts for 16 minutes |
 
 A handover still delays the commits in flight by about two round trips, because their origins first have to learn from the ledger that those submissions are lost.
+
+## The cost of a handover
+
+At forty parties, each handover raised the median machine's p99 of that second to over 200 ms. The old leader refused the submissions in flight, but an origin does not rely on that: it sent a probe to the new leader, and the transactions
+only once the probe was in the ledger. Repeating a submission under its own sequence number is safe whatever the log did with it, so the origin now does that first.
+
+`BenchmarkHandover` in `test/links` stops the leader ten times at a round trip of 30 ms. The slowest commit of a handover took 53 to 70 ms, against 104 to 115 at d03d6a3f.
+After a crash the origin still sends only the probe, because repeating what was already ordered would fill the ledger with duplicates. Forwarding by the old leader would save another round trip, but its copies could overtake the origin's next submission.

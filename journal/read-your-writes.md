@@ -74,3 +74,17 @@ the slowest commit of each second took 39 to 86 ms. With 23 nodes saturating two
 
 Pauses below 40 ms are not detected. A node that ran for 5 ms of every 40 stayed attached, and its sibling's commits took about 70 ms. Nor is a node whose network alone is slow,
 until its acknowledgements are 400 ms late.
+
+## Siblings that lag
+
+A commit skipped one sibling after 12 ms, but only once the other had applied the batch. At forty parties, the healthy node of a party with two slow ones, or with one slow and one detached, therefore had their latency:
+the p99 of the stage `siblings` was 181 ms. Its clients had nowhere to move.
+
+| Option | Result |
+|---|---|
+| Acknowledge on arrival | [Tried](commit-path.md#what-the-short-runs-had-hidden). Every read then waits for a batch |
+| Report the received height instead of the applied one | Not built. When all three nodes replay a large batch, their reads would wait although no commit has been answered |
+| Hold back only the reads that touch a pending write | Not built. Hot rows nearly always have one, and a read's label could be below its own receipt |
+| The answer to a request promises that request's height for reads 12 ms later | Kept. A busy node sends those requests anyway, so it costs no packet |
+
+With siblings that replay nothing, a commit now waits 17 ms in the simulated network instead of 750. On [VMs with little steal time](full-size-runs.md#six-factors-in-one-run) the change had no measurable effect.
