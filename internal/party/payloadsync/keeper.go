@@ -44,17 +44,26 @@ type Keeper struct {
 	repairedCount atomic.Uint64
 }
 
+func getStoreOptions(runtime *node.Runtime, source *ledger.Store) payload.Options {
+	// maxOpenBytes bounds the index in memory, and the disk space that the archive cannot relieve.
+	const maxOpenBytes, segmentsPerLimit, openSharePerLimit = 256 << 20, 256, 16
+	options := payload.Options{
+		FS: runtime.FS, Directory: runtime.GetDataPath(payload.DirectoryName), Ledger: source, Archive: runtime.Archive,
+		IsLogNode: runtime.Self.Role == proof.RoleLog, AbandonedDirectory: runtime.GetDataPath(integrity.BranchDirectoryName),
+	}
+	if options.IsLogNode {
+		return options
+	}
+	options.MaxOpenBytes = maxOpenBytes
+	if limit := runtime.Config.Storage.MaxLocalMiB << 20; limit > 0 {
+		options.MaxSegmentBytes, options.MaxOpenBytes = min(limit/segmentsPerLimit, payload.DefaultMaxSegmentBytes), min(limit/openSharePerLimit, maxOpenBytes)
+	}
+	return options
+}
+
 // Open opens the store, after any recovery has rewound source, and serves it to peers.
 func Open(runtime *node.Runtime, source *ledger.Store) (*Keeper, error) {
-	// The limit bounds the index in memory, and the disk space that the archive cannot relieve.
-	isLogNode, maxOpenBytes := runtime.Self.Role == proof.RoleLog, int64(256<<20)
-	if isLogNode {
-		maxOpenBytes = 0
-	}
-	store, err := payload.Open(payload.Options{
-		FS: runtime.FS, Directory: runtime.GetDataPath(payload.DirectoryName), Ledger: source, Archive: runtime.Archive,
-		IsLogNode: isLogNode, MaxOpenBytes: maxOpenBytes, AbandonedDirectory: runtime.GetDataPath(integrity.BranchDirectoryName),
-	})
+	store, err := payload.Open(getStoreOptions(runtime, source))
 	if err != nil {
 		return nil, err
 	}

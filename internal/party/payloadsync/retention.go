@@ -2,6 +2,7 @@ package payloadsync
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
@@ -16,9 +17,9 @@ const (
 	// lowDiskInterval replaces expiryInterval from diskspace.Low on.
 	lowDiskInterval = time.Second
 
-	archiveInterval = 5 * time.Second
-	// With an archive_url, these bound the finished segments that stay local. Only a replica node scans them.
-	maxReplicaLocalBytes, maxVerifierLocalBytes = 2 << 30, 256 << 20
+	maxArchiveInterval = 5 * time.Second
+	// With an archive_url, maxVerifierLocalBytes bounds a verifier's local finished segments.
+	maxVerifierLocalBytes = 256 << 20
 )
 
 type releasedHeight struct {
@@ -54,10 +55,10 @@ func (keeper *Keeper) expirePeriodically(ctx context.Context) error {
 // archivePeriodically only logs a failure: the segments stay local, and the node keeps working.
 func (keeper *Keeper) archivePeriodically(ctx context.Context) error {
 	for isFailing := false; keeper.runtime.Archive != nil && keeper.runtime.Archive.IsRemote(); {
-		if err := notify.Sleep(ctx, archiveInterval); err != nil {
+		if err := notify.Sleep(ctx, min(keeper.runtime.ChoosePassInterval(), maxArchiveInterval)); err != nil {
 			return err
 		}
-		err := keeper.MoveToArchive(ctx, keeper.chooseMaxLocalBytes())
+		err := keeper.MoveToArchive(ctx, keeper.runtime.GetExcessHeight(), keeper.chooseMaxLocalBytes())
 		if err != nil && !isFailing && ctx.Err() == nil {
 			keeper.runtime.Logger.Warn("payloads stay local", "error", err)
 		}
@@ -66,13 +67,13 @@ func (keeper *Keeper) archivePeriodically(ctx context.Context) error {
 	return nil
 }
 
+// chooseMaxLocalBytes keeps the payloads of a replica node local while there is room, because it scans them.
 func (keeper *Keeper) chooseMaxLocalBytes() int64 {
-	maxBytes := int64(maxReplicaLocalBytes)
 	switch {
 	case keeper.runtime.Disk.GetLevel() >= diskspace.Low:
 		return 0
 	case keeper.runtime.Self.Role == proof.RoleVerifier:
-		maxBytes = maxVerifierLocalBytes
+		return maxVerifierLocalBytes
 	}
-	return maxBytes
+	return math.MaxInt64
 }

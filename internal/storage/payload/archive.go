@@ -9,6 +9,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 // An archived segment is an object whose frames each hold frameBytes of the file, and a checksum. The checksum only tells damage
@@ -77,12 +78,12 @@ func (reader segmentReader) readFile(ctx context.Context) ([]byte, error) {
 	})
 }
 
-// MoveToArchive moves finished segments to the archive, the oldest first, until the others have at most maxLocalBytes.
-func (store *Store) MoveToArchive(ctx context.Context, maxLocalBytes int64) error {
+// MoveToArchive moves finished segments to the archive, the oldest first, until the others end above maxHeight and have at most maxLocalBytes.
+func (store *Store) MoveToArchive(ctx context.Context, maxHeight proof.Height, maxLocalBytes int64) error {
 	var excess []*finishedSegment
 	for _, segment := range slices.Backward(*store.finished.Load()) {
 		if content, err := store.loadSummary(segment); err == nil && content.object == nil {
-			if maxLocalBytes -= content.size; maxLocalBytes < 0 {
+			if maxLocalBytes -= content.size; maxLocalBytes < 0 || content.lastHeight <= maxHeight {
 				excess = append(excess, segment)
 			}
 		}

@@ -23,8 +23,10 @@ import (
 const DirectoryName = "payloads"
 
 const (
+	// DefaultMaxSegmentBytes is the default of Options.MaxSegmentBytes.
+	DefaultMaxSegmentBytes = 16 << 20
 	// The size at which a segment ends starts at minSegmentBytes, and doubles with every second one. So a small store has small files.
-	minSegmentBytes, defaultMaxSegmentBytes = 16 << 10, 16 << 20
+	minSegmentBytes = 16 << 10
 	// maxLogSegmentAge lets a log node delete a segment soon after its oldest payload has expired.
 	maxLogSegmentAge = 5 * time.Minute
 	// A log node writes zeroFillBytes ahead of records of at most maxSmallRecordBytes, because a sync takes longer if the file has grown.
@@ -42,9 +44,9 @@ type Options struct {
 	Ledger *ledger.Store
 	// Archive holds the segments that MoveToArchive has moved. It may be nil if there are none.
 	Archive *archive.Archive
-	// MaxSegmentBytes bounds the size at which a segment ends. Nodes share archive objects only if it is equal. Default: 16 MiB.
+	// MaxSegmentBytes bounds the size at which a segment ends. Nodes share archive objects only if it is equal.
 	MaxSegmentBytes int64
-	// MaxOpenBytes, unless it is 0, is the size of the open segments at which the store takes no further record. It must exceed that of one.
+	// MaxOpenBytes, unless it is 0, is the size of the open segments at which the store takes no further record.
 	MaxOpenBytes int64
 	// IsLogNode says that Sync follows nearly every append, and that old segments are deleted.
 	IsLogNode bool
@@ -87,7 +89,7 @@ type Store struct {
 
 // Open opens or creates a store. Everything that it recovers is durable on return. Its Height can be below that of the ledger.
 func Open(options Options) (*Store, error) {
-	options.MaxSegmentBytes = cmp.Or(options.MaxSegmentBytes, defaultMaxSegmentBytes)
+	options.MaxSegmentBytes = cmp.Or(options.MaxSegmentBytes, DefaultMaxSegmentBytes)
 	store := &Store{options: options}
 	store.lifetime, store.endLifetime = context.WithCancelCause(context.Background())
 	store.finished.Store(new([]*finishedSegment))
@@ -196,7 +198,8 @@ func (store *Store) HasRoom() bool {
 	for _, segment := range store.open {
 		openBytes += segment.getSize()
 	}
-	return store.options.MaxOpenBytes == 0 || openBytes < store.options.MaxOpenBytes
+	// A segment is finished only once it has a successor.
+	return store.options.MaxOpenBytes == 0 || len(store.open) < 2 || openBytes < store.options.MaxOpenBytes
 }
 
 // HasSegments reports whether the store has any record.

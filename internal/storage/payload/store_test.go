@@ -215,7 +215,7 @@ func TestStoreMatchesItsLedgerAfterCrashesAndRollbacks(t *testing.T) {
 				require.True(t, node.IsComplete(node.getLedger().Height()), "seed=%d", seed)
 				node.requireComplete()
 			case 4:
-				require.NoError(t, node.MoveToArchive(t.Context(), int64(node.random.IntN(16<<10))))
+				require.NoError(t, node.MoveToArchive(t.Context(), 0, int64(node.random.IntN(16<<10))))
 			case 5:
 				node.rollBack(proof.Height(node.random.IntN(len(node.batches) + 1)))
 			default:
@@ -231,7 +231,7 @@ func TestPayloadsOfAnAbandonedBranchMoveAside(t *testing.T) {
 	node := newTestNode(t, 1, false)
 	node.commitBatches(60)
 	node.settle()
-	require.NoError(t, node.MoveToArchive(t.Context(), 0))
+	require.NoError(t, node.MoveToArchive(t.Context(), 0, 0))
 	abandoned := listPayloads(node.batches[20:]...)
 	node.rollBack(20)
 	require.True(t, node.IsComplete(20))
@@ -254,7 +254,7 @@ func TestSiblingsShareArchivedSegments(t *testing.T) {
 	summaries := make([][]byte, 2)
 	for index, node := range []*testNode{first, second} {
 		node.settle()
-		require.NoError(t, node.MoveToArchive(t.Context(), 0))
+		require.NoError(t, node.MoveToArchive(t.Context(), 0, 0))
 		require.Len(t, node.listFiles("/payloads", ".segment"), 1)
 		summaries[index] = node.readFiles("/payloads")
 	}

@@ -68,3 +68,15 @@ func TestRecoveringNodeSignsNoSecondChainInATerm(t *testing.T) {
 	node.handleInput(func() { node.endRecovery("test") })
 	require.Empty(t, node.appendChain(3, second))
 }
+
+func TestFollowerSignsANewBatchOnlyWithItsPayloads(t *testing.T) {
+	for _, content := range [][]byte{nil, []byte("payload")} {
+		node := startNode(t, prooftest.NewGenesis(1, 1, 3))
+		attachment := proof.NewAttachment(proof.AttachmentPayload, []byte("payload"))
+		attachment.Content = content
+		submission := proof.Submission{Transactions: []proof.Transaction{{Attachments: []proof.Attachment{attachment, {Kind: proof.AttachmentWitness, Length: 1}}}}}
+		submission.Sign(node.getMembership(), prooftest.DeriveKey("party1-replica1"))
+		batch := proof.NewBatch(node.getMembership(), nil, 2, testStartTime, []proof.Submission{submission}, nil)
+		require.Equal(t, content != nil, len(node.appendChain(2, batchList{batches: []*proof.Batch{batch}})) > 0)
+	}
+}

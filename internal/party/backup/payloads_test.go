@@ -1,0 +1,86 @@
+package backup_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/party/partynode"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger"
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// backUpBids extends the backup twice, each time by several segments of payloads. The last rows may lack a quorum statement.
+func (f *fixture) backUpBids() {
+	f.source.ExecuteStatements("CREATE TABLE bids (id BIGINT AUTO_INCREMENT PRIMARY KEY, terms VARCHAR(4000)) POLICY (SELECT (terms) BY ALL)")
+	for range 2 {
+		for index := range 20 {
+			if f.source.ExecuteStatements("INSERT INTO bids (terms) VALUES (REPEAT('cost', 500))"); index == 17 {
+				f.insertCountersignedRow()
+			}
+		}
+		_, err := f.CreateBackup(f.t.Context(), f.client, f.directory)
+		require.NoError(f.t, err)
+	}
+}
+
+func TestRestoredNodeHasEveryPayloadWithoutAPeer(t *testing.T) {
+	f := newFixture(t)
+	f.backUpBids()
+	for _, role := range []proof.Role{proof.RoleVerifier, proof.RoleReplica} {
+		dataDirectory := t.TempDir()
+		_, err := f.RestoreBackup(t.Context(), f.directory, dataDirectory, role)
+		require.NoError(t, err)
+		source, err := ledger.Open(ledger.Options{FS: vfs.Default, Directory: filepath.Join(dataDirectory, partynode.LedgerDirectoryName), Genesis: f.Genesis})
+		require.NoError(t, err)
+		store, err := payload.Open(payload.Options{FS: vfs.Default, Directory: filepath.Join(dataDirectory, payload.DirectoryName), Ledger: source})
+		require.NoError(t, err)
+		payloadCount := 0
+		for height := proof.Height(1); height <= source.Height(); height++ {
+			batch, err := source.ReadBatch(height)
+			require.NoError(t, err)
+			for id, attachment := range batch.AllAttachments() {
+				_, state := store.Read(payload.NewReference(id, attachment), nil)
+				require.Equal(t, payload.StatePresent, state)
+				payloadCount++
+			}
+		}
+		require.Equal(t, 40, payloadCount)
+		require.NoError(t, errors.Join(store.Close(), source.Close()))
+	}
+}
+
+func TestBackupWithADamagedOrMissingPayloadIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.backUpBids()
+	paths, err := filepath.Glob(filepath.Join(f.directory, payload.DirectoryName, "*.segment"))
+	require.NoError(t, err)
+	require.Greater(t, len(paths), 2)
+	for _, path := range paths[:len(paths)-1] {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, damage := range []func() error{
+			func() error { return os.Remove(path) },
+			func() error {
+				return os.WriteFile(path, slices.Concat(content[:999], []byte{^content[999]}, content[1000:]), 0o600)
+			},
+		} {
+			require.NoError(t, damage())
+			_, err = f.VerifyBackup(t.Context(), f.directory)
+			require.ErrorIs(t, err, durable.ErrCorrupt, path)
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+		}
+	}
+	_, err = f.VerifyBackup(t.Context(), f.directory)
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(filepath.Join(f.directory, payload.DirectoryName)))
+	_, err = f.VerifyBackup(t.Context(), f.directory)
+	require.ErrorIs(t, err, durable.ErrCorrupt)
+}
