@@ -213,10 +213,16 @@ func (builder *builder) findVersion(id table.ID, key []byte) (state.Version, boo
 // getVersion is findVersion for a key that must have a version.
 func (builder *builder) getVersion(id table.ID, key []byte) state.Version {
 	version, found := builder.findVersion(id, key)
+	builder.requireVersion(found, id, key)
+	return version
+}
+
+// requireVersion returns found, and records an error unless that is set.
+func (builder *builder) requireVersion(found bool, id table.ID, key []byte) bool {
 	if !found {
 		builder.recordError(fmt.Errorf("%w: table=%d lacks key=%x at height=%d", state.ErrCorrupt, id, key, builder.snapshot.Height()))
 	}
-	return version
+	return found
 }
 
 func (builder *builder) readVersion(id table.ID, index proof.VersionIndex) state.Version {

@@ -25,7 +25,15 @@ func (builder *changesBuilder) proveKey(span history.TableSpan, key []byte) clai
 	if !isFound {
 		selection, _, err := claim.KeyRange{From: key, To: key}.Resolve(span.Schema, span.LastHeight)
 		builder.recordError(err)
-		return claim.LogProof{Absence: builder.proveKeyRange(span.Schema, selection)}
+		absence := builder.proveKeyRange(span.Schema, selection)
+		if builder.err != nil {
+			return claim.LogProof{}
+		}
+		_, isLater, err := claim.VerifyCandidateKeys(absence, &builder.statement.Statement, span.Schema, selection)
+		if builder.recordError(err); isLater {
+			return claim.LogProof{Later: &claim.LaterRow{Table: builder.proveTable(builder.newest, id), First: builder.proveFirstVersion(id, key)}}
+		}
+		return claim.LogProof{Absence: absence}
 	}
 	chain := &claim.RowHistory{Table: builder.proveTable(builder.newest, id), Newest: builder.proveRow(id, version)}
 	for version.Height >= span.FirstHeight && builder.err == nil {

@@ -52,28 +52,18 @@ func (checker *disclosureChecker) checkVersion(id table.ID, version state.Versio
 // includes the entries outside the requested range.
 func (checker *disclosureChecker) checkRangeProof(ctx context.Context, schema *table.Schema, index *table.Index, rangeProof *keyrun.RangeProof) error {
 	return checker.checkTable(schema.ID, func(coverage tableCoverage) (bool, error) {
-		var blocks []proof.Bytes
-		for _, runProof := range rangeProof.RunProofs {
-			blocks = append(blocks, runProof.Blocks...)
-		}
-		if coverage.first == nil {
-			return len(blocks) > 0, nil
-		}
-		var entries keyrun.BlockReader
-		for _, block := range blocks {
-			for entries.Reset(block); entries.Next(); {
-				if entries.Height > coverage.first.Start.Height {
-					continue
-				}
-				if isLost, err := checker.isEntryLostBefore(coverage, schema, index, entries.Key); isLost || err != nil {
-					return isLost, err
-				}
+		var isLost bool
+		var checkErr error
+		err := rangeProof.VisitEntries(func(entry []byte, height proof.Height) {
+			switch checkErr = cmp.Or(checkErr, ctx.Err()); {
+			case isLost || checkErr != nil:
+			case coverage.first == nil:
+				isLost = true
+			case height <= coverage.first.Start.Height:
+				isLost, checkErr = checker.isEntryLostBefore(coverage, schema, index, entry)
 			}
-			if err := cmp.Or(entries.Err(), ctx.Err()); err != nil {
-				return false, err
-			}
-		}
-		return false, nil
+		})
+		return isLost, cmp.Or(err, checkErr)
 	})
 }
 
@@ -111,7 +101,10 @@ func (checker *disclosureChecker) isEntryLostBefore(coverage tableCoverage, sche
 		}
 	}
 	version, isFound, err := coverage.firstSnapshot.GetVersion(schema.ID, key)
-	for err == nil && isFound && version.HasPrevious && history.GetMoment(&version.Version).Compare(coverage.first.Start) > 0 {
+	if !isFound {
+		return false, err // The row is newer, which an entry of a base run does not show.
+	}
+	for err == nil && version.HasPrevious && history.GetMoment(&version.Version).Compare(coverage.first.Start) > 0 {
 		version, err = checker.store.ReadVersion(schema.ID, version.Previous)
 	}
 	for successorCount := 0; err == nil && isFound && successorCount <= maxCheckedSuccessors; successorCount++ {

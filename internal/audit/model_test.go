@@ -76,6 +76,8 @@ func generateModel(t *testing.T, seed uint64) *model {
 	genesis.Limits.SchemaStepRows = 2
 	if seed%2 == 1 {
 		prooftest.SetFormatVersion(genesis, 1)
+	} else if seed%4 == 0 {
+		genesis.Limits.BaseMiB = 1 // Each new table ID counts as that much.
 	}
 	generated := &model{
 		Verifier: audittest.New(t, audittest.Options{Genesis: genesis}), t: t, random: rand.New(rand.NewPCG(seed, 0)),
@@ -85,6 +87,9 @@ func generateModel(t *testing.T, seed uint64) *model {
 		generated.appendRandomBatch()
 		if generated.random.IntN(20) == 0 {
 			generated.Countersign()
+		}
+		if genesis.Limits.BaseMiB == 1 && generated.random.IntN(10) == 0 {
+			generated.reportBaseRuns()
 		}
 	}
 	generated.appendRandomBatch()
@@ -97,10 +102,24 @@ func generateModel(t *testing.T, seed uint64) *model {
 // appendRandomBatch builds all transactions on one snapshot, so that some abort.
 func (model *model) appendRandomBatch() {
 	var steps []step
-	var submissions []proof.Submission
 	for index := range model.random.IntN(4) {
-		next := model.chooseStep(index == 0)
-		steps, submissions = append(steps, next), append(submissions, model.SignSubmission(model.GetReplica(next.party), replaytest.NewTransaction(next.party, next.body)))
+		steps = append(steps, model.chooseStep(index == 0))
+	}
+	model.appendSteps(steps)
+}
+
+// reportBaseRuns lets most of the due base runs take effect.
+func (model *model) reportBaseRuns() {
+	for run, isDue := model.BuildNextReport(); isDue && model.random.IntN(8) > 0; run, isDue = model.BuildNextReport() {
+		body := &txbody.Body{Commands: []txbody.Command{txbody.ReportRun{Run: run}}}
+		model.appendSteps([]step{{1, body, func() {}}, {2, body, func() {}}})
+	}
+}
+
+func (model *model) appendSteps(steps []step) {
+	var submissions []proof.Submission
+	for _, next := range steps {
+		submissions = append(submissions, model.SignSubmission(model.GetReplica(next.party), replaytest.NewTransaction(next.party, next.body)))
 	}
 	model.Now = model.Now.Add(time.Duration(model.random.IntN(2)) * time.Second) // That makes a job step due.
 	firstPosition := model.LastPosition() + 1

@@ -51,12 +51,26 @@ func (builder *builder) proveRows() *claim.RowsDocument {
 	if builder.err != nil {
 		return nil
 	}
-	keys, err := claim.VerifyCandidateKeys(document.KeyIndex, &builder.statement.Statement, schema, selection)
+	keys, hasUndatedKeys, err := claim.VerifyCandidateKeys(document.KeyIndex, &builder.statement.Statement, schema, selection)
 	builder.recordError(err)
 	for index := 0; index < len(keys) && builder.err == nil; index++ {
-		document.Rows = append(document.Rows, builder.proveRow(schema.ID, builder.getVersion(schema.ID, keys[index])))
+		if version, found := builder.findVersion(schema.ID, keys[index]); found || !hasUndatedKeys {
+			builder.requireVersion(found, schema.ID, keys[index])
+			document.Rows = append(document.Rows, builder.proveRow(schema.ID, version))
+		} else {
+			document.LaterRows = append(document.LaterRows, builder.proveFirstVersion(schema.ID, keys[index]))
+		}
 	}
 	return document
+}
+
+// proveFirstVersion is for a key of a base run.
+func (builder *builder) proveFirstVersion(id table.ID, key []byte) claim.VersionProof {
+	first, found, err := builder.State.FindFirstVersion(id, key)
+	if builder.recordError(err); !builder.requireVersion(found, id, key) {
+		return claim.VersionProof{}
+	}
+	return builder.proveVersion(id, first)
 }
 
 func (builder *builder) proveKeyRange(schema *table.Schema, selection keyrun.Range) *keyrun.RangeProof {
@@ -65,7 +79,7 @@ func (builder *builder) proveKeyRange(schema *table.Schema, selection keyrun.Ran
 		return nil
 	}
 	// Blocks are hexadecimal in JSON and expand again as keys, so they get a fraction of the budget.
-	rangeProof, err := builder.keyIndex.ProveRange(selection, builder.remainingBytes/8)
+	rangeProof, err := builder.keyIndex.ProveRange(builder.ctx, selection, builder.remainingBytes/8)
 	if errors.Is(err, keyindex.ErrRangeTooLarge) {
 		err = fmt.Errorf("%w: %w; request fewer keys, or export the table", ErrInvalidQuery, err)
 	} else if errors.Is(err, keyindex.ErrNotCovered) {

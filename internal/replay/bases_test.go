@@ -1,13 +1,18 @@
 package replay_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -97,4 +102,39 @@ func TestRunTakesEffectWithAQuorumOfEqualReports(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, reports, 2, "a report removes the party's obsolete ones")
 	requireReproducible(t, ledger, 1)
+}
+
+// Failed jobs, rewrites and dropped indexes leave different local entries after replay and after a snapshot transfer.
+func TestReplayAndTransferBuildEqualBaseRuns(t *testing.T) {
+	t.Parallel()
+	for seed := range *seedCount {
+		newOptions := func() state.Options {
+			disk := vfs.NewMem()
+			return state.Options{Directory: "state", FS: disk, Archive: statetest.OpenArchive(t, disk, ""), BaseRunRole: state.BuildsBaseRuns}
+		}
+		options, random := newOptions(), rand.New(rand.NewPCG(seed, 5))
+		options.SyncBytes = 4 << 10
+		ledger := replaytest.New(t, replaytest.Options{State: options, EditLimits: func(limits *proof.Limits) { limits.SchemaStepRows, limits.BaseMiB = 3, 1 }})
+		for range 300 {
+			generator := bodyGenerator{random, ledger.Store.Snapshot()}
+			transactions := make([]proof.Transaction, random.IntN(40))
+			for i := range transactions {
+				transactions[i] = proof.Transaction{Party: 1, Body: generator.generateBody()}
+			}
+			if random.IntN(20) == 0 {
+				transactions = append(transactions, proof.Transaction{Party: 1, Body: make([]byte, 1<<20)})
+				statetest.BuildBaseRuns(t, ledger.Store)
+			}
+			ledger.Now = ledger.Now.Add(chooseOne(generator, 0, replay.MaxStepInterval))
+			ledger.AppendBatch(ledger.SignSubmission(ledger.GetReplica(1), transactions...))
+		}
+		statetest.BuildBaseRuns(t, ledger.Store)
+		requireConsistent(t, ledger.Store.Snapshot())
+		imported := statetest.OpenWithOptions(t, newOptions())
+		statetest.ImportHeights(t, imported, ledger.Store, ledger.Store.Height())
+		statetest.BuildBaseRuns(t, imported)
+		require.Greater(t, len(imported.BaseRuns().ListBuilt()), 12)
+		require.ElementsMatch(t, ledger.Store.BaseRuns().ListBuilt(), imported.BaseRuns().ListBuilt(), "seed=%d", seed)
+		replayBatches(t, ledger, statetest.OpenWithOptions(t, newOptions()), 4, len(ledger.Batches)) // Without base runs, the results are the same.
+	}
 }

@@ -17,6 +17,15 @@ type LogProof struct {
 	History *RowHistory   `json:"history,omitempty"`
 	// Absence proves that the key has no version up to the last height.
 	Absence *keyrun.RangeProof `json:"absence,omitempty"`
+	// Later proves the same where a base run has the key, without its first height.
+	Later *LaterRow `json:"later,omitempty"`
+}
+
+// LaterRow is the first version of a key, above the last height.
+type LaterRow struct {
+	// Table is at the statement's last height.
+	Table TableProof   `json:"table"`
+	First VersionProof `json:"first"`
 }
 
 // StateRange holds the states before the first height, unless that is 1, and at the last height. It is
@@ -89,8 +98,10 @@ func (scope logScope) verifyLog(log LogProof, schema *table.Schema) (proven *pro
 		err = scope.verifyHistory(proven, log.History, schema.ID)
 	case hasKey && log.Absence != nil && log == LogProof{Absence: log.Absence}:
 		err = scope.verifyAbsence(log.Absence, schema)
+	case hasKey && log.Later != nil && log == LogProof{Later: log.Later}:
+		err = scope.verifyLaterRow(log.Later, schema.ID)
 	default:
-		err = proof.NewInvalidError(`expected the member "range" for a table, and "history" or "absence" for a key`)
+		err = proof.NewInvalidError(`expected the member "range" for a table, and "history", "absence" or "later" for a key`)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("changes of table=%d: %w", schema.ID, err)
@@ -177,9 +188,21 @@ func (scope logScope) verifyAbsence(absence *keyrun.RangeProof, schema *table.Sc
 	if err != nil {
 		return err
 	}
-	keys, err := absence.Verify(scope.Statement.KeyIndexRoot, selection)
-	if err == nil && (!isSingleKey || len(keys) > 0) {
+	candidates, err := absence.Verify(scope.Statement.KeyIndexRoot, selection)
+	if err == nil && (!isSingleKey || len(candidates.Keys)+len(candidates.UndatedKeys) > 0) {
 		return proof.NewInvalidError("key=%x is incomplete or has versions", scope.key)
+	}
+	return err
+}
+
+func (scope logScope) verifyLaterRow(later *LaterRow, id table.ID) error {
+	summary, err := scope.State.verifyTable(&later.Table, id)
+	if err != nil {
+		return err
+	}
+	key, err := later.First.verifyFirstAfter(summary, scope.lastHeight)
+	if err == nil && !bytes.Equal(key, scope.key) {
+		err = proof.NewInvalidError("expected key %x, actual %x", scope.key, key)
 	}
 	return err
 }

@@ -58,24 +58,25 @@ func validateBound(schema *table.Schema, index *table.Index, values []table.Valu
 	return nil
 }
 
-// VerifyCandidateKeys checks rangeProof and returns, in ascending order, the primary key of every row
-// that was in selection at any height up to selection.Height.
-func VerifyCandidateKeys(rangeProof *keyrun.RangeProof, statement *proof.Statement, schema *table.Schema, selection keyrun.Range) ([][]byte, error) {
-	keys, err := rangeProof.Verify(statement.KeyIndexRoot, selection)
+// VerifyCandidateKeys checks rangeProof and returns, in ascending order, the primary key of every row that was in
+// selection at any height up to selection.Height. If hasUndatedKeys is set, they can include rows from later heights.
+func VerifyCandidateKeys(rangeProof *keyrun.RangeProof, statement *proof.Statement, schema *table.Schema, selection keyrun.Range) (keys [][]byte, hasUndatedKeys bool, _ error) {
+	candidates, err := rangeProof.Verify(statement.KeyIndexRoot, selection)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
+	keys = append(candidates.Keys, candidates.UndatedKeys...)
 	if selection.Index != table.PrimaryIndex {
 		columnCount := len(schema.GetIndex(selection.Index).Columns)
 		for index, entry := range keys {
 			_, keys[index], err = table.SplitKey(entry, columnCount)
 			if err != nil {
-				return nil, err
+				return nil, false, err
 			}
 		}
 	}
 	slices.SortFunc(keys, bytes.Compare)
-	return slices.CompactFunc(keys, bytes.Equal), nil
+	return slices.CompactFunc(keys, bytes.Equal), len(candidates.UndatedKeys) > 0, nil
 }
 
 // RowsDocument proves all rows of a key range at one height: one row, its absence, or a complete range.
@@ -87,8 +88,10 @@ type RowsDocument struct {
 	// KeyIndex proves the candidate keys. It is omitted if Range is one primary key that has a version.
 	KeyIndex *keyrun.RangeProof `json:"key_index,omitempty"`
 	// Rows has one element per candidate key, also for a row that is deleted or has left the range.
-	Rows        []RowProof   `json:"rows,omitempty"`
-	Disclosures []Disclosure `json:"disclosures,omitempty"`
+	Rows []RowProof `json:"rows,omitempty"`
+	// LaterRows takes the place of Rows for each candidate key that had no version yet, with its first one.
+	LaterRows   []VersionProof `json:"later_rows,omitempty"`
+	Disclosures []Disclosure   `json:"disclosures,omitempty"`
 }
 
 // Row is a verified version of a row.
@@ -119,7 +122,7 @@ func (document *RowsDocument) Verify(trust *proof.Trust) (*VerifiedRows, error) 
 	}
 	keys := [][]byte{document.Range.From}
 	if document.KeyIndex != nil {
-		if keys, err = VerifyCandidateKeys(document.KeyIndex, &subject.Statement, subject.Schema, selection); err != nil {
+		if keys, _, err = VerifyCandidateKeys(document.KeyIndex, &subject.Statement, subject.Schema, selection); err != nil {
 			return nil, err
 		}
 	} else if !isSingleKey {
@@ -145,8 +148,19 @@ func (document *RowsDocument) verifyVersions(id table.ID, keys [][]byte) ([]proo
 	if err != nil {
 		return nil, err
 	}
-	if len(document.Rows) != len(keys) {
-		return nil, proof.NewInvalidError("expected %d row proofs, actual %d", len(keys), len(document.Rows))
+	if len(document.Rows)+len(document.LaterRows) != len(keys) {
+		return nil, proof.NewInvalidError("expected %d row proofs, actual %d", len(keys), len(document.Rows)+len(document.LaterRows))
+	}
+	isLater := map[string]bool{}
+	for _, first := range document.LaterRows {
+		key, err := first.verifyFirstAfter(summary, document.Height)
+		if err != nil {
+			return nil, err
+		}
+		isLater[string(key)] = true
+	}
+	if keys = slices.DeleteFunc(keys, func(key []byte) bool { return isLater[string(key)] }); len(keys) != len(document.Rows) {
+		return nil, proof.NewInvalidError(`the member "later_rows" has a repeated key, or one that is no candidate`)
 	}
 	versions := make([]proof.Version, len(keys))
 	for index, key := range keys {

@@ -71,6 +71,15 @@ func (versionProof *VersionProof) verify(summary proof.TableSummary) (proof.Vers
 	return proof.DecodeVersion(versionProof.Encoded)
 }
 
+// verifyFirstAfter returns the key of a version that proves that the key had none up to height.
+func (versionProof *VersionProof) verifyFirstAfter(summary proof.TableSummary, height proof.Height) (key []byte, _ error) {
+	version, err := versionProof.verify(summary)
+	if err == nil && (version.HasPrevious || version.Height <= height) {
+		err = proof.NewInvalidError("version index=%d is not its key's first, or not after height=%d", versionProof.Index, height)
+	}
+	return version.Key, err
+}
+
 // LiveProof proves one leaf of a table's live bitmap.
 type LiveProof struct {
 	Leaf proof.Bytes  `json:"leaf"`

@@ -4,7 +4,7 @@
 // The index is the set of all primary keys and secondary index entries ever written, each with the
 // height of its first write. It consists of immutable runs over consecutive spans of heights. A run
 // has one section per table index; a section is a Merkle tree over blocks of sorted entries.
-// proof.Statement.KeyIndexRoot commits to the list of runs.
+// proof.Statement.KeyIndexRoot commits to the list of runs. From format version 4, base runs replace the older ones.
 package keyrun
 
 import (
@@ -16,7 +16,11 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-const prefixKeyIndexRoot = 0x09
+const (
+	prefixKeyIndexRoot = 0x09
+	// A verifier that knows no base runs must not take the remaining runs for the whole index.
+	prefixKeyIndexRootWithBases = 0x0d
+)
 
 // A block ends with the entry that brings it to either limit. One leaf hash per block instead of
 // per entry makes hashing a minor part of a merge.
@@ -33,16 +37,21 @@ type Run struct {
 	SectionRoot  proof.Hash   `json:"section_root"`
 }
 
-// HashRuns returns the KeyIndexRoot for runs in ascending order of height.
-func HashRuns(runs []Run) proof.Hash {
-	buffer := canon.AppendCount(nil, len(runs))
+// HashRuns returns the KeyIndexRoot for the base runs in effect and the runs that end above them, each in ascending order of height.
+func HashRuns(baseRuns []BaseRun, runs []Run) proof.Hash {
+	var buffer []byte
+	prefix := byte(prefixKeyIndexRoot)
+	if len(baseRuns) > 0 {
+		prefix, buffer = prefixKeyIndexRootWithBases, AppendBaseRuns(nil, baseRuns)
+	}
+	buffer = canon.AppendCount(buffer, len(runs))
 	for _, run := range runs {
 		buffer = canon.AppendUvarint(buffer, run.FirstHeight)
 		buffer = canon.AppendUvarint(buffer, run.LastHeight)
 		buffer = canon.AppendUvarint(buffer, run.SectionCount)
 		buffer = append(buffer, run.SectionRoot[:]...)
 	}
-	return merkle.HashWithPrefix(prefixKeyIndexRoot, buffer)
+	return merkle.HashWithPrefix(prefix, buffer)
 }
 
 // SectionID names one index of one table.

@@ -167,7 +167,7 @@ func (fixture *fixture) forgeAbsence(columnType table.Type, stored, bound table.
 
 	anchor, _ := fixture.Source.KeyIndex.AcquireAnchor()
 	defer anchor.Release()
-	absence, err := anchor.ProveRange(keyrun.Range{SectionID: keyrun.SectionID{Table: schema.ID}, Lower: key, Upper: table.AppendPrefixEnd(slices.Clone(key)), Height: height}, 1<<20)
+	absence, err := anchor.ProveRange(fixture.t.Context(), keyrun.Range{SectionID: keyrun.SectionID{Table: schema.ID}, Lower: key, Upper: table.AppendPrefixEnd(slices.Clone(key)), Height: height}, 1<<20)
 	require.NoError(fixture.t, err)
 	document.Range, document.KeyIndex, document.Rows = claim.KeyRange{From: key, To: key}, absence, nil
 	return document

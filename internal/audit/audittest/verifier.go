@@ -17,6 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/payload/payloadtest"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -58,10 +59,13 @@ func New(t testing.TB, options Options) *Verifier {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, batches.Close()) })
 
+	objects, err := archive.New(archive.Options{FS: fileSystem, Directory: getPath("archive")})
+	require.NoError(t, err)
+	t.Cleanup(objects.Close)
 	verifier := &Verifier{t: t}
 	verifier.Ledger = replaytest.New(t, replaytest.Options{
 		Genesis: genesis, DiscardsBatches: true,
-		State: state.Options{FS: fileSystem, Directory: getPath("state"), CacheBytes: options.CacheBytes},
+		State: state.Options{FS: fileSystem, Directory: getPath("state"), CacheBytes: options.CacheBytes, Archive: objects, BaseRunRole: state.BuildsBaseRuns},
 		OnBatch: func(batch *proof.Batch, _ *replay.Result) {
 			verifier.payloads.AddBatch(batch)
 			require.NoError(t, batches.Append(batch))

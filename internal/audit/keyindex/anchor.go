@@ -2,9 +2,11 @@ package keyindex
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 
+	"github.com/vinterhall/vinterdb/internal/storage/state/baserun"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
 	"github.com/vinterhall/vinterdb/proof/merkle"
@@ -12,10 +14,10 @@ import (
 
 var (
 	// ErrNotCovered means that the anchor's runs end below the requested height, or that the backfill
-	// of the requested secondary index is unfinished. A backfill advances with each interval.
+	// of the requested secondary index is unfinished, or that this verifier has yet to build a base run. A backfill advances with each interval.
 	ErrNotCovered = errors.New("the key index does not cover the request")
 	// ErrRangeTooLarge means that the blocks of a range exceed the caller's limit.
-	ErrRangeTooLarge = errors.New("the key range has too many entries")
+	ErrRangeTooLarge = baserun.ErrRangeTooLarge
 )
 
 // Anchor is the index as a quorum statement commits to it. It is safe for concurrent use.
@@ -41,8 +43,19 @@ func (anchor *Anchor) Release() { anchor.layout.release() }
 
 // ProveRange proves the entries of selection with at most maxBlockBytes of blocks. If it finds a
 // damaged file, the next Advance reports that too.
-func (anchor *Anchor) ProveRange(selection keyrun.Range, maxBlockBytes int) (*keyrun.RangeProof, error) {
-	rangeProof := &keyrun.RangeProof{Runs: anchor.layout.describeRuns()}
+func (anchor *Anchor) ProveRange(ctx context.Context, selection keyrun.Range, maxBlockBytes int) (*keyrun.RangeProof, error) {
+	rangeProof := &keyrun.RangeProof{BaseRuns: anchor.layout.baseRuns, Runs: anchor.layout.describeRuns(), RunProofs: []keyrun.RunProof{}}
+	baseRuns, isCovered := selection.SelectBaseRuns(rangeProof.BaseRuns)
+	for _, run := range baseRuns {
+		runProof, err := anchor.proveBaseRun(ctx, run, &selection, &maxBlockBytes)
+		if err != nil {
+			return nil, err
+		}
+		rangeProof.BaseRunProofs = append(rangeProof.BaseRunProofs, runProof)
+	}
+	if isCovered {
+		return rangeProof, nil
+	}
 	isIndexComplete := false
 	for _, run := range anchor.layout.listRuns() {
 		runProof, err := run.proveRange(selection, &maxBlockBytes)

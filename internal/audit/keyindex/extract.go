@@ -52,29 +52,30 @@ type extractor struct {
 	// definitions holds every secondary index that exists at any height of the interval.
 	definitions map[table.ID]map[table.IndexID]*definition
 	backfills   []backfill
+	baseRuns    []keyrun.BaseRun
 	entryBuffer []byte
 }
 
-// buildRun returns the run of the heights after previous up to lastHeight, and the remaining backfills.
-func (storage *storage) buildRun(ctx context.Context, previous *layout, lastHeight proof.Height, rules format.Rules) (*run, []backfill, error) {
-	before, beforeErr := storage.Store.SnapshotAt(previous.height)
-	after, afterErr := storage.Store.SnapshotAt(lastHeight)
+// buildRun returns the run of the heights after previousHeight up to that of next, whose backfills and base runs it updates.
+func (storage *storage) buildRun(ctx context.Context, previousHeight proof.Height, next *layout, rules format.Rules) (*run, error) {
+	before, beforeErr := storage.Store.SnapshotAt(previousHeight)
+	after, afterErr := storage.Store.SnapshotAt(next.height)
 	if err := cmp.Or(beforeErr, afterErr); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	extractor := extractor{
-		sorter: &sorter{storage: storage, firstHeight: previous.height + 1, lastHeight: lastHeight, sections: map[keyrun.SectionID]*unsortedSection{}},
+		sorter: &sorter{storage: storage, firstHeight: previousHeight + 1, lastHeight: next.height, sections: map[keyrun.SectionID]*unsortedSection{}},
 		store:  storage.Store, rules: rules, before: before, after: after,
-		definitions: map[table.ID]map[table.IndexID]*definition{}, backfills: slices.Clone(previous.backfills),
+		definitions: map[table.ID]map[table.IndexID]*definition{}, backfills: next.backfills, baseRuns: next.baseRuns,
 	}
 	defer extractor.close()
-	for _, step := range []func() error{extractor.readSchemaChanges, extractor.addNewVersions, extractor.advanceBackfills} {
+	for _, step := range []func() error{extractor.readSchemaChanges, extractor.addNewVersions, extractor.readBaseRuns, extractor.advanceBackfills} {
 		if err := step(); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
-	built, err := extractor.finish(ctx)
-	return built, extractor.backfills, err
+	next.backfills, next.baseRuns = extractor.backfills, extractor.baseRuns
+	return extractor.finish(ctx)
 }
 
 // getDefinitions returns the secondary indexes of a table, initially those before the interval.

@@ -71,11 +71,11 @@ func TestNewIndexAddsBoundedWorkPerInterval(t *testing.T) {
 			require.True(t, isFound)
 			defer anchor.Release()
 			selection := keyrun.Range{SectionID: keyrun.SectionID{Table: catalog.FirstUserTableID, Index: 1}, Upper: []byte{0xff}, Height: statement.LastHeight}
-			rangeProof, err := anchor.ProveRange(selection, 1<<20)
+			rangeProof, err := anchor.ProveRange(t.Context(), selection, 1<<20)
 			require.NoError(t, err)
-			keys, err := rangeProof.Verify(statement.KeyIndexRoot, selection)
+			candidates, err := rangeProof.Verify(statement.KeyIndexRoot, selection)
 			require.NoError(t, err)
-			require.Len(t, keys, test.expectedKeyCount)
+			require.Len(t, candidates.Keys, test.expectedKeyCount)
 		})
 	}
 }

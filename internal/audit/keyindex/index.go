@@ -23,7 +23,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/format"
-	"github.com/vinterhall/vinterdb/proof/keyrun"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -149,7 +148,7 @@ func (index *Index) Advance(ctx context.Context, lastHeight proof.Height, rules 
 	index.recent = append(index.recent, next)
 	index.mutex.Unlock()
 	index.updateAnchor()
-	return keyrun.HashRuns(next.describeRuns()), nil
+	return next.computeRoot(), nil
 }
 
 func (index *Index) recordFailure(err error) {
@@ -160,12 +159,13 @@ func (index *Index) recordFailure(err error) {
 
 // buildLayout returns the retained successor of current.
 func (index *Index) buildLayout(ctx context.Context, current *layout, lastHeight proof.Height, rules format.Rules) (*layout, error) {
-	added, backfills, err := index.storage.buildRun(ctx, current, lastHeight, rules)
+	next := &layout{lastHeight, current.intervalCount + 1, slices.Clone(current.levels), slices.Clone(current.backfills), current.baseRuns}
+	added, err := index.storage.buildRun(ctx, current.height, next, rules)
 	if err != nil {
 		return nil, err
 	}
 	defer releaseRuns(added)
-	next := &layout{lastHeight, current.intervalCount + 1, slices.Clone(current.levels), backfills}
+	index.dropCoveredRuns(next)
 	for level := 0; ; level++ {
 		if level == len(next.levels) {
 			next.levels = append(next.levels, nil)
@@ -222,7 +222,7 @@ func (index *Index) updateAnchor() {
 	}
 	for _, candidate := range index.recent {
 		if candidate.height == index.quorum.LastHeight && candidate != index.anchor.layout &&
-			keyrun.HashRuns(candidate.describeRuns()) == index.quorum.KeyIndexRoot {
+			candidate.computeRoot() == index.quorum.KeyIndexRoot {
 			obsolete = append(obsolete, index.anchor.layout)
 			index.anchor = Anchor{index.quorum, index, candidate.retain()}
 		}

@@ -1,6 +1,7 @@
 package keyindex
 
 import (
+	"context"
 	"errors"
 	"iter"
 	"math/rand/v2"
@@ -81,13 +82,13 @@ func (fixture *fixture) advanceIndex(index *Index, lastHeight, quorumHeight proo
 func verifyAllKeys(anchor *Anchor) error {
 	height := anchor.Statement.LastHeight
 	selection := keyrun.Range{SectionID: testSection, Upper: []byte{0xff}, Height: height}
-	rangeProof, err := anchor.ProveRange(selection, 1<<20)
+	rangeProof, err := anchor.ProveRange(context.Background(), selection, 1<<20)
 	if err != nil {
 		return err
 	}
-	keys, err := rangeProof.Verify(anchor.Statement.KeyIndexRoot, selection)
-	if expected := max(int(height)-2, 0); err == nil && len(keys) != expected {
-		return proof.NewInvalidError("expected %d keys, actual %d", expected, len(keys))
+	candidates, err := rangeProof.Verify(anchor.Statement.KeyIndexRoot, selection)
+	if expected := max(int(height)-2, 0); err == nil && len(candidates.Keys) != expected {
+		return proof.NewInvalidError("expected %d keys, actual %d", expected, len(candidates.Keys))
 	}
 	return err
 }

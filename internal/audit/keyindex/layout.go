@@ -23,6 +23,8 @@ type layout struct {
 	// levels[n] holds runs of mergeWidth^n intervals each, oldest first.
 	levels    [][]*run
 	backfills []backfill
+	// baseRuns are those in effect. They replace the runs that end within them.
+	baseRuns []keyrun.BaseRun
 }
 
 // listRuns returns all runs in ascending order of height.
@@ -38,6 +40,10 @@ func (layout *layout) describeRuns() (descriptors []keyrun.Run) {
 		descriptors = append(descriptors, run.Run)
 	}
 	return descriptors
+}
+
+func (layout *layout) computeRoot() proof.Hash {
+	return keyrun.HashRuns(layout.baseRuns, layout.describeRuns())
 }
 
 // retain adds a reference to each run and returns the receiver.

@@ -75,6 +75,9 @@ func (manifest manifest) encode() []byte {
 			buffer = output.append(buffer)
 		}
 	}
+	if len(manifest.baseRuns) > 0 {
+		buffer = keyrun.AppendBaseRuns(buffer, manifest.baseRuns)
+	}
 	return buffer
 }
 
@@ -103,6 +106,9 @@ func (storage *storage) decodeManifest(encoded []byte) (manifest, error) {
 		if reader.ReadBool() {
 			decoded.mergeOutputs[level] = storage.readRun(&reader)
 		}
+	}
+	if reader.Remaining() > 0 {
+		decoded.baseRuns = keyrun.ReadBaseRuns(&reader)
 	}
 	if err := reader.Finish(); err != nil {
 		return manifest{}, fmt.Errorf("%w: %s: %w", ErrCorrupt, storage.getManifestPath(), err)

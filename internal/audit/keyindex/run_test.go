@@ -59,11 +59,11 @@ func TestRangesVerifyAtEveryTreeShape(t *testing.T) {
 						expected = append(expected, encodeNumber(number))
 					}
 					selection := keyrun.Range{SectionID: testSection, Lower: encodeNumber(lower), Upper: encodeNumber(lower + width), Height: 1}
-					rangeProof, err := (&Anchor{layout: &layout{levels: [][]*run{{spilled}}}}).ProveRange(selection, 1<<10)
+					rangeProof, err := (&Anchor{layout: &layout{levels: [][]*run{{spilled}}}}).ProveRange(t.Context(), selection, 1<<10)
 					require.NoError(t, err)
-					actual, err := rangeProof.Verify(keyrun.HashRuns([]keyrun.Run{built.Run}), selection)
+					actual, err := rangeProof.Verify(keyrun.HashRuns(nil, []keyrun.Run{built.Run}), selection)
 					require.NoError(t, err)
-					require.Equal(t, expected, actual, "keyCount=%d lower=%d", keyCount, lower)
+					require.Equal(t, expected, actual.Keys, "keyCount=%d lower=%d", keyCount, lower)
 				}
 			}
 		}
@@ -73,7 +73,7 @@ func TestRangesVerifyAtEveryTreeShape(t *testing.T) {
 func FuzzManifestDecoding(f *testing.F) {
 	storage := newTestStorage(vfs.NewMem(), "", 1<<20)
 	stored := buildTestRun(f, storage, nil)
-	f.Add(manifest{&layout{1 << 40, 2, [][]*run{{stored}}, []backfill{{testSection, 1 << 33, 1 << 34}}}, map[int]*run{0: stored}}.encode())
+	f.Add(manifest{&layout{1 << 40, 2, [][]*run{{stored}}, []backfill{{testSection, 1 << 33, 1 << 34}}, []keyrun.BaseRun{{LastHeight: 9}}}, map[int]*run{0: stored}}.encode())
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if decoded, err := storage.decodeManifest(input); err == nil {
 			require.Equal(t, input, decoded.encode())

@@ -276,8 +276,13 @@ func (copier Copier) openStores(fileSystem vfs.FS, directory, stateName string) 
 	if err != nil {
 		return stores{}, errors.Join(err, ledgerStore.Close())
 	}
+	role := state.BuildsBaseRuns // A verifier needs the bases apart, and any other node can merge them.
+	if stateName == historyDirectoryName {
+		role = state.IgnoresBaseRuns
+	}
 	opened.state, err = state.Open(state.Options{
-		FS: fileSystem, Directory: filepath.Join(directory, stateName), ImportsWithoutSecondaryIndexes: stateName == historyDirectoryName,
+		BaseRunRole: role,
+		FS:          fileSystem, Directory: filepath.Join(directory, stateName), ImportsWithoutSecondaryIndexes: stateName == historyDirectoryName,
 		BeforeSync: func(proof.Height) error { return ledgerStore.Sync() },
 	})
 	if err != nil {

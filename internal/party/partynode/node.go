@@ -118,6 +118,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	statesync.Serve(runtime.Endpoint, partyNode.State)
 	partyNode.registerOffloadMetrics()
 	partyNode.replayMeter = newReplayMeter(partyNode)
+	partyNode.registerBaseRunMetrics()
 	runtime.Metrics.MustRegister(usageCollector{store, partyNode.State}, partyNode.replayMeter)
 	runtime.RegisterCounter("committed_transactions_total", "Replayed transactions of all parties that committed.", partyNode.committedCount.Load)
 	runtime.RegisterCounter("aborted_transactions_total", "Replayed transactions of all parties that aborted.", partyNode.abortedCount.Load)
@@ -164,6 +165,7 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 		return partyNode.Payloads.RunOnPartyNode(ctx, partyNode.State, func() bool { return partyNode.Subscriber.IsFresh(partyNode.Ledger.Height()) })
 	})
 	group.Go(func() error { return partyNode.Hashes.Run(ctx) })
+	group.Go(func() error { return partyNode.maintainBaseRuns(ctx) })
 	group.Go(func() error { return partyNode.tokenGate.saveHeightWhenOpen(ctx) })
 	if partyNode.State.UsesObjects() {
 		group.Go(func() error { return partyNode.offloadPeriodically(ctx) })

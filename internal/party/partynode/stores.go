@@ -72,7 +72,7 @@ func (partyNode *Node) openDerivedStores(ctx context.Context) error {
 	partyNode.Hashes, err = hashindex.OpenIndexer(hashindex.IndexerConfig{
 		FS: runtime.FS, Directory: runtime.GetDataPath(hashIndexDirectoryName), Ledger: partyNode.Ledger,
 		IsPrunable: partyNode.prunesHistory(), History: partyNode.history.GetSource(verifierclient.HistoryTransactionHashes),
-		OnDamage: partyNode.raiseStateAlarm,
+		OnDamage: partyNode.raiseStateAlarm, FindArchived: partyNode.State.BaseRuns().FindTransactionCandidates, ArchivedHeight: partyNode.State.BaseRuns().GetLastHeight(),
 	})
 	if err != nil {
 		return errors.Join(err, partyNode.State.Close())
@@ -101,6 +101,7 @@ func (partyNode *Node) getStateOptions() state.Options {
 		MaxLocalBytes: partyNode.getMaxLocalBytes(),
 		BeforeSync:    func(proof.Height) error { return partyNode.Ledger.Sync() },
 		ChunkBytes:    partyNode.chooseChunkBytes(), Archive: runtime.Archive, History: partyNode.history.GetSource(verifierclient.HistoryState),
+		BaseRunRole: partyNode.chooseBaseRunRole(), FetchRunFrames: partyNode.getStateClient().FetchRunFrames, OnRunDamage: partyNode.raiseStateAlarm,
 	}
 }
 
@@ -143,6 +144,7 @@ func (partyNode *Node) NewHistoryHandler() transport.Handler {
 		verifierclient.HistoryLedger:            partyNode.Ledger.ServeHistory,
 		verifierclient.HistoryState:             partyNode.State.ServeHistory,
 		verifierclient.HistoryTransactionHashes: partyNode.Hashes.ServeHistory,
+		verifierclient.HistoryBaseRuns:          partyNode.serveBuiltRuns,
 		verifierclient.HistoryVersionCount:      func([]byte) ([]byte, error) { return canon.AppendUvarint(nil, partyNode.countVersions()), nil },
 	})
 }

@@ -32,6 +32,7 @@ const (
 	frameSegmentRequest
 	framePlanRequest
 	framePatchRangeRequest
+	frameRunRequest
 )
 
 const (
@@ -104,6 +105,8 @@ func (server *server) writeResponse(ctx context.Context, writer io.Writer, kind 
 		defer server.planMutex.Unlock()
 		reader := canon.NewReader(request)
 		return server.store.ExportJoinPlan(writer, proof.Height(reader.ReadUvarint()))
+	case frameRunRequest:
+		return server.store.BaseRuns().ExportFrames(ctx, writer, request)
 	case framePatchRangeRequest:
 		return writePatchRange(writer, server.store, request)
 	case framePatchRequest:

@@ -26,6 +26,8 @@ const (
 	HistoryTransactionHashes
 	// HistoryVersionCount answers with the number of all row versions. The previous release closes the connection instead.
 	HistoryVersionCount
+	// HistoryBaseRuns answers with the base runs that the verifier has built, from format version 4.
+	HistoryBaseRuns
 )
 
 // The frames of a reply: any number of frameKeepAlive, then one of the others.

@@ -120,7 +120,7 @@ func (r *replica) run(ctx context.Context) error {
 	group.Go(func() error { return r.partyNode.Run(workerContext, r.observeBatch) })
 	group.Go(func() error { return r.partyNode.ReportReplay(workerContext, r.submitter.log) })
 	for _, worker := range []func(context.Context) error{
-		r.submitter.log.Run, r.submitter.run, r.submitter.slotted.run, r.siblings.Run, r.leases.Run, r.driveSchemaJobs, r.maintainReaderKey, r.releaseReads,
+		r.submitter.log.Run, r.submitter.run, r.submitter.slotted.run, r.siblings.Run, r.leases.Run, r.driveSchemaJobs, r.reportBaseRuns, r.maintainReaderKey, r.releaseReads,
 	} {
 		group.Go(func() error { return worker(workerContext) })
 	}

@@ -135,6 +135,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return source.ReportReplay(ctx, submitter.log) })
+	group.Go(func() error { return source.RetireBaseRuns(ctx, keyIndex.ListCountersignedBaseRuns) })
 	for _, run := range []func(context.Context) error{signer.run, (&gossip{shared, collector, witness, clocks}).run, submitter.run, submitter.log.Run, verifier.runChecks, webConsole.Run} {
 		group.Go(func() error { return run(ctx) })
 	}

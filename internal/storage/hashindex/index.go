@@ -2,7 +2,8 @@
 //
 // Every transaction is added and almost none is looked up, so the index is the cheapest to write that
 // still avoids a scan of the ledger: entries collect in an append-only tail, and each full tail becomes
-// a sorted run that is never merged. A lookup is one interpolation search per run.
+// a sorted run that is never merged. A lookup is one interpolation search per run. From format version 4, the older
+// entries move to the base runs of the state.
 package hashindex
 
 import (
@@ -73,6 +74,8 @@ type Index struct {
 	height                     proof.Height
 	// discardedCount is the number of entries in deleted runs.
 	discardedCount uint64
+	// archivedHeight is the height up to which runs may have been deleted because base runs have their entries.
+	archivedHeight proof.Height
 	// beforeSync, if set, makes the added batches durable.
 	beforeSync func() error
 	// failure keeps a partly written run out of the manifest.
@@ -94,6 +97,9 @@ func Open(fileSystem vfs.FS, directory string, runLength uint64) (*Index, error)
 		runEntryCount, tailEntryCount = reader.ReadUvarint(), reader.ReadUvarint()
 		if reader.Remaining() > 0 {
 			index.discardedCount = reader.ReadUvarint()
+		}
+		if reader.Remaining() > 0 {
+			index.archivedHeight = proof.Height(reader.ReadUvarint())
 		}
 		err = reader.Finish()
 	}
@@ -274,6 +280,9 @@ func (index *Index) Sync() error {
 	}
 	if index.discardedCount > 0 {
 		manifest = canon.AppendUvarint(manifest, index.discardedCount)
+	}
+	if index.discardedCount > 0 && index.archivedHeight > 0 {
+		manifest = canon.AppendUvarint(manifest, index.archivedHeight)
 	}
 	return manifestFormat.WriteFile(index.fileSystem, index.manifestPath, manifest)
 }

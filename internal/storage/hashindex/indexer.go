@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,6 +36,9 @@ type IndexerConfig struct {
 	IsPrunable bool
 	// History reaches Indexer.ServeHistory of the same party, on a ledger that is not pruned.
 	History readthrough.Source
+	// FindArchived, if set, searches the heights up to ArchivedHeight, and those of later calls of DiscardArchived.
+	FindArchived   func(proof.Hash) ([]proof.Position, error)
+	ArchivedHeight proof.Height
 	// OnDamage is called before a damaged index is rebuilt from the ledger.
 	OnDamage func(error)
 }
@@ -44,14 +48,16 @@ type Indexer struct {
 	config IndexerConfig
 	mutex  sync.Mutex
 	index  *Index
+	// lastArchivedHeight belongs to the caller of DiscardArchived.
+	lastArchivedHeight proof.Height
 }
 
 // OpenIndexer opens or creates the index.
 func OpenIndexer(config IndexerConfig) (*Indexer, error) {
 	indexer := &Indexer{config: config}
 	err := indexer.rebuildIfDamaged(indexer.openIndex())
-	// A recovery may replace the batches that the ledger has lost.
-	if err == nil && indexer.index.Height() > config.Ledger.Height() {
+	// A recovery may replace the batches that the ledger has lost, and a rebuilt state starts without base runs.
+	if err == nil && (indexer.index.Height() > config.Ledger.Height() || indexer.index.archivedHeight > config.ArchivedHeight) {
 		err = indexer.resetIndex()
 	}
 	if err != nil {
@@ -65,7 +71,7 @@ func (indexer *Indexer) openIndex() error {
 	if err != nil {
 		return err
 	}
-	if indexer.config.IsPrunable {
+	if indexer.config.IsPrunable || indexer.config.ArchivedHeight > 0 {
 		index.AllowDiscards()
 	}
 	index.beforeSync, indexer.index = indexer.config.Ledger.Sync, index
@@ -74,7 +80,7 @@ func (indexer *Indexer) openIndex() error {
 
 func (indexer *Indexer) resetIndex() error {
 	if index := indexer.index; index != nil {
-		index.failure = errors.Join(errors.New("the index is being replaced"), index.Close())
+		index.failure = errors.Join(errIndexReplaced, index.Close())
 	}
 	if err := durable.RemoveDirectory(indexer.config.FS, indexer.config.Directory); err != nil {
 		return err
@@ -138,7 +144,7 @@ func (indexer *Indexer) addBatches(lastHeight proof.Height) error {
 	return nil
 }
 
-// FindCandidates is Index.FindCandidates for the batches that are not pruned. isComplete says that it has searched
+// FindCandidates is Index.FindCandidates for the batches that are neither pruned nor archived. isComplete says that it has searched
 // those up to height.
 func (indexer *Indexer) FindCandidates(hash proof.Hash, height proof.Height) (positions []proof.Position, isComplete bool, err error) {
 	indexer.mutex.Lock()
@@ -158,10 +164,14 @@ func (indexer *Indexer) FindCandidates(hash proof.Hash, height proof.Height) (po
 }
 
 // FetchPrunedCandidates covers the batches that an earlier FindCandidates did not.
-func (indexer *Indexer) FetchPrunedCandidates(hash proof.Hash) (positions []proof.Position, _ error) {
+func (indexer *Indexer) FetchPrunedCandidates(hash proof.Hash) ([]proof.Position, error) {
+	positions, err := indexer.findArchived(hash)
 	height := indexer.config.Ledger.PrunedHeight()
-	root, err := indexer.config.Ledger.RootAt(height)
 	if height == 0 || err != nil {
+		return positions, err
+	}
+	root, err := indexer.config.Ledger.RootAt(height)
+	if err != nil {
 		return nil, err
 	}
 	request := append(append(readthrough.Header{Height: height, Root: root}.NewRequest(), hash[:]...), allPartiesScope)
@@ -170,7 +180,15 @@ func (indexer *Indexer) FetchPrunedCandidates(hash proof.Hash) (positions []proo
 			positions = append(positions, proof.Position(reply.ReadUvarint()))
 		}
 	})
-	return positions, err
+	slices.Sort(positions)
+	return slices.Compact(positions), err
+}
+
+func (indexer *Indexer) findArchived(hash proof.Hash) ([]proof.Position, error) {
+	if indexer.config.FindArchived == nil {
+		return nil, nil
+	}
+	return indexer.config.FindArchived(hash)
 }
 
 // ServeHistory answers a request of FetchPrunedCandidates.
@@ -188,10 +206,11 @@ func (indexer *Indexer) ServeHistory(encodedRequest []byte) (reply []byte, _ err
 	if err == nil && !isComplete {
 		err = fmt.Errorf("the index of transaction hashes has not reached height=%d", header.Height)
 	}
-	for _, position := range positions {
+	archived, archiveErr := indexer.findArchived(hash)
+	for _, position := range append(archived, positions...) {
 		reply = canon.AppendUvarint(reply, position)
 	}
-	return reply, err
+	return reply, errors.Join(err, archiveErr)
 }
 
 // Prune deletes most entries of the ledger's pruned batches.

@@ -37,6 +37,10 @@ type entrySources struct {
 // open selects at least every entry that was live at or after height, at which the table had minDeadVersion versions or more.
 func (sources *entrySources) open(store *Store, space lsm.Space, bounds Range, height proof.Height, minDeadVersion uint64) {
 	sources.isReverse, sources.minDeadVersion = bounds.IsReverse, minDeadVersion
+	var retry func(error) bool
+	if bounds.waitsForArchive {
+		retry = store.baseRuns.waitForArchive
+	}
 	for {
 		layers := store.layers.Load()
 		previous, needsLive, needsDead := layers.chooseSources(store, space, bounds, height)
@@ -44,12 +48,12 @@ func (sources *entrySources) open(store *Store, space lsm.Space, bounds Range, h
 		selection := sortedrun.Selection{Lower: bounds.Lower, Upper: bounds.Upper, IsReverse: bounds.IsReverse}
 		sources.selectEntries(selection)
 		if needsLive {
-			sources.stored[sourceLive], sources.err = store.lsm.Scan(space, selection)
+			sources.stored[sourceLive], sources.err = store.lsm.Scan(space, selection, retry)
 		}
 		sources.coversIndex = sources.stored[sourceLive] != nil
 		if sources.err == nil && needsDead {
 			selection.MinVersion = minDeadVersion
-			sources.stored[sourceDead], sources.err = store.lsm.Scan(toDeadSpace(space), selection)
+			sources.stored[sourceDead], sources.err = store.lsm.Scan(toDeadSpace(space), selection, retry)
 			sources.coversIndex = sources.coversIndex && sources.stored[sourceDead] != nil
 		}
 		if sources.err != nil || store.layers.Load() == layers {

@@ -79,6 +79,17 @@ func (store *Store) FindSuccessor(id table.ID, version Version) (successor Versi
 	return reader.version, true, nil
 }
 
+// FindFirstVersion returns the oldest version of key, if an applied height has one.
+func (store *Store) FindFirstVersion(id table.ID, key []byte) (first Version, found bool, err error) {
+	newest, found, err := store.Snapshot().GetVersion(id, key)
+	if !found {
+		return Version{}, false, err
+	}
+	reader := store.Snapshot().getCounts(id).table.newVersionReader()
+	err = reader.findOldestVersionFrom(uint64(newest.Index), 0)
+	return reader.version, err == nil, err
+}
+
 // VersionTree returns a table's version tree over the heights applied so far.
 func (store *Store) VersionTree(id table.ID) merkle.NodeReader {
 	return store.getTree(logID(id) + 1)

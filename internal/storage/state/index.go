@@ -44,7 +44,11 @@ const (
 	spaceJoinedSharing
 	// spaceColdObject maps the first index of each of a table's archive objects to its coldlog.Description.
 	spaceColdObject
+	// spaceBaseRuns says which base runs the indexes read, and how the local runs relate to the boundaries.
+	spaceBaseRuns
 )
+
+func getTableID(space lsm.Space) table.ID { return table.ID(binary.BigEndian.Uint64(space[4:])) }
 
 func getIndexID(space lsm.Space) table.IndexID {
 	return table.IndexID(binary.BigEndian.Uint32(space[12:]))
@@ -99,8 +103,8 @@ func (buffer *indexBuffer) getChanges(space lsm.Space) *overlay.Changes {
 	return buffer.spaces.Get(space)
 }
 
-// writeChanges writes an index buffer that no longer changes.
-func (buffer *indexBuffer) writeChanges(writer *lsm.Writer) {
+// writeChanges writes an index buffer that no longer changes. If it crosses a boundary, a base run may have any of its new entries.
+func (buffer *indexBuffer) writeChanges(writer *lsm.Writer, crossesBoundary bool) {
 	sorter := sortedrun.Sorter{Pause: writer.PauseIfDue}
 	var deadItems []overlay.Item
 	for _, space := range slices.SortedFunc(maps.Keys(maps.Collect(buffer.spaces.Range)), lsm.CompareSpaces) {
@@ -109,8 +113,8 @@ func (buffer *indexBuffer) writeChanges(writer *lsm.Writer) {
 			if item.IsDead {
 				deadItems = append(deadItems, *item)
 			}
-			if !item.IsDead || !item.IsNew {
-				writer.Put(space, &sortedrun.Entry{Key: item.Key, Version: item.Version, IsRemoved: item.IsDead})
+			if isNew := item.IsNew && !crossesBoundary; !item.IsDead || !isNew {
+				writer.Put(space, &sortedrun.Entry{Key: item.Key, Version: item.Version, IsRemoved: item.IsDead, IsNew: isNew})
 			}
 		}
 		for _, item := range deadItems {
@@ -200,7 +204,7 @@ func (reader *versionReader) searchLSM(space lsm.Space, key []byte, hash uint32)
 	if reader.cursor.IsCacheOnly {
 		return false, appendfile.ErrNotCached
 	}
-	index, _, found, err := store.lsm.Get(space, key)
+	index, found, err := store.lsm.GetVersion(space, key)
 	if !found {
 		return false, err
 	}

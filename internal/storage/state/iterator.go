@@ -22,6 +22,8 @@ type Range struct {
 	isOccasional bool
 	// ignoresSpans is for an index that may be backfilled, which adds entries with old versions.
 	ignoresSpans bool
+	// waitsForArchive is for a Writer, which must not fail during an outage.
+	waitsForArchive bool
 }
 
 // Iterator visits rows in index order. It is not safe for concurrent use and must be closed.

@@ -73,7 +73,11 @@ func (store *Store) Scrub(hooks ScrubHooks) error {
 	}
 	// The comparison of the indexes with the rows reads neither past entries nor overwritten ones.
 	if err := pass.runStep(scrubPhaseResults, runFilesStep, func() error {
-		return store.lsm.VerifyChecksums(&pass.cursor.runFiles, func() error { return hooks.Throttle(pass.saveCursor) })
+		throttle := func() error { return hooks.Throttle(pass.saveCursor) }
+		if err := store.lsm.VerifyChecksums(&pass.cursor.runFiles, throttle); err != nil {
+			return err
+		}
+		return store.baseRuns.scrub(throttle)
 	}); err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ func (pass *scrubPass) scrubIndexes() error {
 		snapshot := pass.store.Snapshot()
 		var err error
 		switch {
-		case snapshot.getCounts(cursor.table).table.isDiscarded():
+		case snapshot.getCounts(cursor.table).table.isDiscarded() || snapshot.isExpiredKeyBucket(cursor.table): // Merges of base runs omit the latter.
 			return nil
 		case cursor.height == 0 || cursor.height > snapshot.Height(): // A crash can lose the cursor's height.
 			*cursor = scrubCursor{phase: cursor.phase, table: cursor.table, height: snapshot.Height()}
@@ -42,7 +42,8 @@ func (pass *scrubPass) scrubIndexes() error {
 // isTablePruned reports whether pruning may have deleted index entries that the cursor's table has in snapshot. Its rows
 // then come from another node. A dropped table loses its entries at all heights.
 func (pass *scrubPass) isTablePruned(snapshot *Snapshot) bool {
-	return snapshot.Height() < pass.store.BaseHeight() || pass.store.Snapshot().getCounts(pass.cursor.table).table.isDiscarded()
+	newest := pass.store.Snapshot()
+	return snapshot.Height() < pass.store.BaseHeight() || newest.getCounts(pass.cursor.table).table.isDiscarded() || newest.isExpiredKeyBucket(pass.cursor.table)
 }
 
 // scrubIndexesAt returns recordlog.ErrPruned once isTablePruned holds.

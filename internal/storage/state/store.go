@@ -26,6 +26,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
+	"github.com/vinterhall/vinterdb/internal/storage/state/baserun"
 	"github.com/vinterhall/vinterdb/internal/storage/state/bitmap"
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
@@ -74,6 +75,11 @@ type Options struct {
 	Archive *archive.Archive
 	// MaxLocalBytes, unless 0, lets Offload and Evict move live versions to Archive too. It sets the size of its objects.
 	MaxLocalBytes uint64
+	// BaseRunRole needs Archive before the first call that builds or adopts a run.
+	BaseRunRole BaseRunRole
+	// FetchRunFrames, if set, reaches BaseRuns.ExportFrames at other parties. OnRunDamage receives the cause of each repair that needs it.
+	FetchRunFrames baserun.FetchFunc
+	OnRunDamage    func(error)
 	// History reaches Store.ServeHistory of a store that is not pruned.
 	History readthrough.Source
 }
@@ -110,7 +116,9 @@ type Store struct {
 	layers   atomic.Pointer[indexLayers]
 	base     atomic.Pointer[basePoint]
 	// format is constant once the store is open.
-	format storeFormat
+	format     storeFormat
+	boundaries boundaryTracker
+	baseRuns   BaseRuns
 
 	pruneMutex       notify.Mutex // Serializes pruning and repairs, which wait for peers. It is taken before syncMutex.
 	offloader        offloader
@@ -191,6 +199,7 @@ func (store *Store) openFiles() (err error) {
 		Directory: options.FS.PathJoin(options.Directory, "runs"), FS: options.FS,
 		CacheBytes: options.CacheBytes * 47 / 128, FilterBytes: options.CacheBytes / 4, Logger: options.Logger, OnFailure: store.setFailure,
 		CanPause: store.canPauseDiskWork, HasPointLookups: hasPointLookups,
+		MovesToBase: store.boundaries.movesToBase, SeparatesBases: options.BaseRunRole == BuildsBaseRuns,
 	}, options.FS.PathJoin(options.Directory, "index"), convertPebbleValue)
 	if err != nil {
 		return err
@@ -210,6 +219,7 @@ func (store *Store) openFiles() (err error) {
 func (store *Store) Close() (err error) {
 	store.closeOnce.Do(func() {
 		close(store.closing)
+		store.baseRuns.storage.Close()
 		store.background.Wait()
 		if writer, err := store.Begin(); err == nil { // Waits for the open Writers.
 			_ = writer.WaitForPrevious() // Sync repeats the error.

@@ -117,6 +117,9 @@ func (store *Store) loadSyncPoint() error {
 	store.syncedHeight.Store(uint64(snapshot.height))
 	store.layers.Store(&indexLayers{active: &indexBuffer{baseHeight: snapshot.height, number: 1}, previous: &indexBuffer{baseHeight: snapshot.height}})
 	store.snapshot.Store(snapshot)
+	if err := store.baseRuns.load(store); err != nil {
+		return err
+	}
 	base, err := store.readBasePoint(pruning.baseHeight)
 	if err != nil {
 		return err
@@ -171,6 +174,7 @@ type syncPoint struct {
 	tables          []tableSyncPoint // In ascending order of ID.
 	indexes         *indexBuffer
 	bitmapChangeSet uint64
+	bases           baseExtent
 }
 
 type tableSyncPoint struct {
@@ -241,7 +245,11 @@ func (store *Store) captureSyncPoint() (*syncPoint, error) {
 	if err := store.Err(); err != nil || snapshot.height == store.SyncedHeight() {
 		return nil, err
 	}
-	point := &syncPoint{height: snapshot.height, resultExtent: store.results.CopyExtent(), indexes: store.layers.Load().active}
+	bases, err := store.boundaries.captureExtent(snapshot)
+	if err != nil {
+		return nil, store.skipSyncPointIfClosing(err)
+	}
+	point := &syncPoint{bases: bases, height: snapshot.height, resultExtent: store.results.CopyExtent(), indexes: store.layers.Load().active}
 	for _, counts := range snapshot.tables {
 		if target := counts.table; target.isUnsynced {
 			manifest := tableManifest{target.id, target.log.CopyExtent(), target.rowCount, target.summary.BitmapRoot}
@@ -282,7 +290,10 @@ func (store *Store) writeSyncPoint(point *syncPoint) error {
 	if err := durable.SyncDirectory(store.options.FS, store.getLogDirectory()); err != nil {
 		return err
 	}
-	return store.lsm.Commit(uint64(point.height), func(writer *lsm.Writer) { point.writeChanges(writer, store.format) })
+	return store.lsm.Commit(uint64(point.height), func(writer *lsm.Writer) {
+		store.beginCommit(writer, point.bases)
+		point.writeChanges(writer, store.format)
+	})
 }
 
 func (point *syncPoint) writeChanges(writer *lsm.Writer, format storeFormat) {
@@ -294,7 +305,7 @@ func (point *syncPoint) writeChanges(writer *lsm.Writer, format storeFormat) {
 	for _, changed := range point.tables {
 		writeBitmapChanges(writer, newSpace(spaceBitmap, changed.table.id, 0), changed.bitmapChanges)
 	}
-	point.indexes.writeChanges(writer)
+	point.indexes.writeChanges(writer, point.bases.FirstBase != point.bases.LastBase)
 }
 
 func (store *Store) runSyncLoop() {

@@ -215,7 +215,7 @@ func (batch *tableBatch) updateLargestKey() error {
 	target := batch.table
 	if target.largestKey == "" && target.log.RecordCount() > 0 {
 		var entries entryIterator
-		entries.open(target.store, newSpace(spaceLive, target.id, table.PrimaryIndex), Range{IsReverse: true, isOccasional: true}, 0, 0)
+		entries.open(target.store, newSpace(spaceLive, target.id, table.PrimaryIndex), Range{IsReverse: true, isOccasional: true, waitsForArchive: true}, 0, 0)
 		defer entries.close()
 		if !entries.next() {
 			return entries.err

@@ -94,7 +94,7 @@ func (writer *Writer) IsUniqueKeyAbsent(schema *table.Schema, index *table.Index
 
 // SeekUniqueKey reports whether the last sync point has an entry with key.
 func (writer *Writer) SeekUniqueKey(id table.ID, index *table.Index, key []byte) (found bool, _ error) {
-	return writer.store.lsm.HasPrefix(newSpace(spaceLive, id, index.ID), key, len(index.Columns))
+	return writer.store.lsm.HasPrefix(newSpace(spaceLive, id, index.ID), key, len(index.Columns), writer.store.baseRuns.waitForArchive)
 }
 
 // ExcludesUniqueKey is true only if no row has key in a unique secondary index. It never reads the disk.

@@ -236,6 +236,7 @@ func (writer *Writer) commitBatch(outcomes []proof.Outcome, expectedLeaf *proof.
 	}
 	snapshot.resultRoot = store.results.ComputeRoot()
 	result := Result{ResultLeaf: writer.buffers.record.leaf, Outcomes: outcomes, ResultRoot: snapshot.resultRoot}
+	store.noteBoundary(snapshot)
 	writer.scheduleDiskWrites()
 	close(store.snapshot.Swap(snapshot).superseded) // From here on, Begin may reuse the buffers.
 	writer.finishBatch()

@@ -317,7 +317,7 @@ func (writer *Writer) openIterator(id table.ID, schema *table.Schema, bounds Ran
 	if target == nil {
 		return &Iterator{}
 	}
-	bounds.ignoresSpans = true
+	bounds.ignoresSpans, bounds.waitsForArchive = true, true
 	if writer.isUnchangedSinceBase(target, schema, &bounds) {
 		iterator := writer.acquireIterator().open(writer.base.getCounts(id), writer.base.height, schema, bounds, includesTombstones)
 		iterator.entries.coversIndex = false // Other ranges may have changed.

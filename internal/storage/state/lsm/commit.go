@@ -11,6 +11,7 @@ import (
 // first error makes later writes no-ops and is returned by Commit.
 type Writer struct {
 	output  *output
+	base    uint64
 	space   Space
 	filters filterUpdate // Its state is nil before the first write.
 	runs    []spaceRun
@@ -37,7 +38,7 @@ func (db *DB) Commit(height uint64, fill func(*Writer)) error {
 // fails, nothing is applied.
 func (db *DB) Load(fill func(*Writer) error) error {
 	db.waitForMerges()
-	writer := &Writer{output: db.newOutput("commit", db.getCommitUrgency)}
+	writer := &Writer{output: db.newOutput("commit", db.getCommitUrgency), base: db.currentBase.Load()}
 	err := fill(writer)
 	writer.finishSpace()
 	return writer.output.publish(cmp.Or(err, writer.err), func(changed *view) {
@@ -47,6 +48,9 @@ func (db *DB) Load(fill func(*Writer) error) error {
 		}
 	})
 }
+
+// SetBase precedes the writes, and replaces the current base as that of their newest changes.
+func (writer *Writer) SetBase(base uint64) { writer.base = base }
 
 // Put stores entry. With IsRemoved, it removes the key.
 func (writer *Writer) Put(space Space, entry *sortedrun.Entry) {
@@ -84,6 +88,9 @@ func (writer *Writer) finishSpace() {
 	}
 	var run *storedRun
 	if run, writer.err = writer.output.finishRun(); run != nil {
+		if writer.output.db.movesToBase(writer.space) {
+			run.base = writer.base
+		}
 		writer.runs = append(writer.runs, spaceRun{writer.space, run})
 	}
 }

@@ -37,6 +37,10 @@ type Options struct {
 	CanPause func() bool
 	// HasPointLookups, which is optional, selects the spaces whose runs get a filter for each leaf.
 	HasPointLookups func(Space) bool
+	// MovesToBase, which is optional, selects the spaces whose local runs are replaced by base runs.
+	MovesToBase func(Space) bool
+	// SeparatesBases keeps merges within one base even if many are waiting.
+	SeparatesBases bool
 }
 
 // DB is a sorted key-value store. It is safe for concurrent use.
@@ -46,6 +50,8 @@ type DB struct {
 	cache   *sortedrun.Cache
 	// current is nil after Close.
 	current        atomic.Pointer[view]
+	base           atomic.Pointer[map[Space]*baseSpace] // nil without base runs.
+	currentBase    atomic.Uint64
 	lastFileNumber atomic.Uint64
 	openFiles      sync.WaitGroup
 
@@ -79,13 +85,13 @@ func Open(options Options) (_ *DB, err error) {
 		}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", options.Directory, classifyError(err))
+		return nil, fmt.Errorf("open %s: %w", options.Directory, ClassifyError(err))
 	}
 	return db, nil
 }
 
-// classifyError makes damage that of the state store.
-func classifyError(err error) error {
+// ClassifyError makes damage that of the state store.
+func ClassifyError(err error) error {
 	if errors.Is(err, durable.ErrCorrupt) && !errors.Is(err, appendfile.ErrCorrupt) {
 		return fmt.Errorf("%w: %w", appendfile.ErrCorrupt, err)
 	}
@@ -110,7 +116,15 @@ func (db *DB) startBackgroundWork(work func() error) (isStarted bool) {
 }
 
 func (db *DB) reportFailure(err error) {
-	db.options.OnFailure(fmt.Errorf("index %s: %w", db.options.Directory, classifyError(err)))
+	db.options.OnFailure(fmt.Errorf("index %s: %w", db.options.Directory, ClassifyError(err)))
+}
+
+// reportDamage returns the error of a read, and reports it if it is damage.
+func (db *DB) reportDamage(err error) error {
+	if errors.Is(err, durable.ErrCorrupt) {
+		db.reportFailure(err)
+	}
+	return ClassifyError(err)
 }
 
 // Close abandons the running merges, waits for the open iterators and closes the database. After closeTimeout it

@@ -299,7 +299,7 @@ func FuzzManifest(f *testing.F) {
 	f.Add(valid)
 	f.Add(canon.AppendUvarint(nil, uint64(1<<60)))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if runs, _, err := decodeManifest(encoded); err == nil {
+		if runs, _, _, err := decodeManifest(encoded); err == nil {
 			for _, run := range slices.Concat(slices.Collect(maps.Values(runs))...) {
 				require.LessOrEqual(t, uint64(run.Offset)+run.Length, run.file.length)
 			}

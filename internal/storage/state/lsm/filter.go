@@ -79,6 +79,7 @@ type filterState struct {
 	building    *keyFilter
 	complete    atomic.Pointer[keyFilter]
 	missCount   atomic.Int64
+	isRefused   atomic.Bool
 	hadLongSeek atomic.Bool
 	_           [cpucache.LineBytes]byte
 	// seekCount counts the reads of several runs since the last merge began.
@@ -154,12 +155,16 @@ func (db *DB) recordMiss(space Space, state *filterState, valueCount int) {
 }
 
 // buildFilter replaces the filter of a space. If the memory budget allows no useful one, it leaves
-// missCount above its limit, so that there is no further attempt.
+// missCount above its limit, so that there is no further attempt before DropBases.
 func (db *DB) buildFilter(space Space, state *filterState, valueCount int) error {
 	// Until the first filter is complete, every absent key costs a seek.
 	pacer := &pacing.Pacer{CanPause: func() bool { return state.complete.Load() != nil && db.canPause() }}
-	filter := db.startFilter(state, max(db.computeFilterCapacity(db.estimateKeyCount(space)), missesBeforeFilter), valueCount)
+	if base := db.getBaseSpace(space); base != nil {
+		base.index.StartLoadingFilters()
+	}
+	filter := db.startFilter(state, db.estimateKeyCount(space), valueCount)
 	if filter == nil {
+		state.isRefused.Store(true)
 		return nil
 	}
 	writer := filterWriter{filter: filter}
@@ -173,6 +178,12 @@ func (db *DB) buildFilter(space Space, state *filterState, valueCount int) error
 	state.complete.Store(filter)
 	state.missCount.Store(0)
 	return nil
+}
+
+func (state *filterState) allowRebuild() {
+	if state.isRefused.Swap(false) {
+		state.missCount.Store(0)
+	}
 }
 
 // estimateKeyCount returns an upper bound.
@@ -190,12 +201,14 @@ func (db *DB) estimateKeyCount(space Space) (keyCount int64) {
 func (db *DB) startFilter(state *filterState, keyCount int64, valueCount int) *keyFilter {
 	db.commitMutex.Lock()
 	defer db.commitMutex.Unlock()
-	var oldWordCount int64
+	var oldWordCount, oldKeyCount int64
 	if old := state.complete.Load(); old != nil {
-		oldWordCount = int64(len(old.words))
+		oldWordCount, oldKeyCount = int64(len(old.words)), old.keyCount.Load()
 	}
-	wordCount := min(keyCount*filterBitsPerKey/64, db.options.FilterBytes/8-db.filterWordCount+oldWordCount)
-	if wordCount <= oldWordCount || wordCount*64 < keyCount*sortedrun.FilterProbeCount {
+	capacity := max(db.computeFilterCapacity(keyCount), missesBeforeFilter)
+	wordCount := max(min(capacity*filterBitsPerKey/64, db.options.FilterBytes/8-db.filterWordCount+oldWordCount), oldWordCount)
+	// A filter of the same size is better if many keys of the old one have moved to base runs.
+	if wordCount == oldWordCount && 4*keyCount > 3*oldKeyCount || wordCount*64 < capacity*sortedrun.FilterProbeCount {
 		return nil
 	}
 	db.filterWordCount += wordCount - oldWordCount

@@ -23,6 +23,7 @@ type gap struct {
 	lower, upper []byte
 	// upperPrefix decides most comparisons without a CPU cache miss.
 	upperPrefix uint64
+	isUsed      bool
 }
 
 // loadPrefix returns the first 8 bytes of key, zero-padded.
@@ -64,7 +65,7 @@ func (cache *gapCache) useGap(key []byte) (known gap, found bool) {
 	if index == len(cache.gaps) || bytes.Compare(key, cache.gaps[index].lower) < 0 {
 		return gap{}, false
 	}
-	cache.credit = min(cache.credit+1, initialProbeCredit)
+	cache.credit, cache.gaps[index].isUsed = min(cache.credit+1, initialProbeCredit), true
 	return cache.gaps[index], true
 }
 
@@ -94,6 +95,18 @@ func (cache *gapCache) lookUpGap(key []byte) (known gap, found, shouldProbe bool
 	return gap{}, false, true
 }
 
+// appendUsedEnds appends the upper bounds of the gaps that have answered a lookup, except the end of the space.
+func (cache *gapCache) appendUsedEnds(ends [][]byte) [][]byte {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for _, known := range cache.gaps {
+		if known.isUsed && known.upper != nil {
+			ends = append(ends, known.upper)
+		}
+	}
+	return ends
+}
+
 func (cache *gapCache) hasManyGaps() bool {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -106,7 +119,7 @@ func (cache *gapCache) addGap(key, nextKey []byte) {
 	defer cache.mutex.Unlock()
 	index := cache.findGap(key)
 	if index == len(cache.gaps) || !bytes.Equal(cache.gaps[index].upper, nextKey) {
-		cache.gaps = slices.Insert(cache.gaps, index, gap{bytes.Clone(key), bytes.Clone(nextKey), loadPrefix(nextKey)})
+		cache.gaps = slices.Insert(cache.gaps, index, gap{bytes.Clone(key), bytes.Clone(nextKey), loadPrefix(nextKey), false})
 	} else if bytes.Compare(key, cache.gaps[index].lower) < 0 {
 		cache.gaps[index].lower = bytes.Clone(key)
 	}

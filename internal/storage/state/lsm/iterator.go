@@ -1,9 +1,8 @@
 package lsm
 
 import (
-	"errors"
+	"cmp"
 
-	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 )
 
@@ -15,9 +14,11 @@ type Iterator struct {
 	merger  sortedrun.Merger
 	// probed is the first entry of the range, if probeGap has found it and Next has not returned it.
 	probed *sortedrun.Entry
+	// baseScan is zero unless Scan has found base runs.
+	baseScan baseScan
 }
 
-// NewIterator returns an iterator over the whole space.
+// NewIterator returns an iterator over the local runs of the space.
 func (db *DB) NewIterator(space Space) (*Iterator, error) {
 	current, err := db.acquireView()
 	if err != nil {
@@ -42,11 +43,18 @@ func (db *DB) NewIterator(space Space) (*Iterator, error) {
 // Select restarts the iterator. The bounds must stay unchanged while it is in use.
 func (iterator *Iterator) Select(selection sortedrun.Selection) {
 	iterator.merger.Select(selection)
-	iterator.probed = nil
+	iterator.probed, iterator.baseScan.selection, iterator.baseScan.isStarted = nil, selection, false
 }
 
 // NextChange is Next, but also returns the removed entries that no merge has dropped yet. So each call takes constant time.
-func (iterator *Iterator) NextChange() (entry *sortedrun.Entry) {
+func (iterator *Iterator) NextChange() *sortedrun.Entry {
+	if iterator.baseScan.base != nil {
+		return iterator.mergeWithBase()
+	}
+	return iterator.readLocalChange()
+}
+
+func (iterator *Iterator) readLocalChange() (entry *sortedrun.Entry) {
 	if entry, iterator.probed = iterator.probed, nil; entry != nil {
 		return entry
 	}
@@ -63,7 +71,9 @@ func (iterator *Iterator) Next() *sortedrun.Entry {
 }
 
 // Err returns the error that ended the iteration.
-func (iterator *Iterator) Err() error { return classifyError(iterator.merger.Err()) }
+func (iterator *Iterator) Err() error {
+	return ClassifyError(cmp.Or(iterator.merger.Err(), iterator.baseScan.err))
+}
 
 // VisitRange calls visit for each entry in [lower, upper). Its arguments are valid during the call.
 func (iterator *Iterator) VisitRange(lower, upper []byte, visit func(key, value []byte)) error {
@@ -78,16 +88,20 @@ func (iterator *Iterator) VisitRange(lower, upper []byte, visit func(key, value 
 func (iterator *Iterator) Close() {
 	used := iterator.view
 	iterator.view = nil
+	if scan := &iterator.baseScan; scan.base != nil {
+		if scan.reader != nil {
+			_ = iterator.db.releaseReader(scan.base, scan.reader, scan.err) // Err has returned it.
+		}
+		*scan = baseScan{}
+	}
 	iterator.Select(sortedrun.Selection{})
-	if err := iterator.Err(); err == nil {
+	if iterator.db.reportDamage(iterator.merger.Err()) == nil {
 		iterator.content.iterators.Put(iterator)
-	} else if errors.Is(err, durable.ErrCorrupt) {
-		iterator.db.reportFailure(err)
 	}
 	used.release()
 }
 
-// VisitRange is Iterator.VisitRange on the current content of space.
+// VisitRange is Iterator.VisitRange on the local runs of space.
 func (db *DB) VisitRange(space Space, lower, upper []byte, visit func(key, value []byte)) error {
 	iterator, err := db.NewIterator(space)
 	if err != nil {

@@ -54,15 +54,15 @@ func (db *DB) startMerges() {
 		return
 	}
 	if !schedule.hasLargeMerge {
-		large := slices.DeleteFunc(current.listDueMerges(schedule.isMerging, math.MaxUint64), func(input mergeInput) bool {
-			return input.countBytes() <= largeMergeBytes/2 || !db.hasRoomFor(input.countBytes())
+		large := slices.DeleteFunc(db.listDueMerges(current, schedule.isMerging, math.MaxUint64), func(input mergeInput) bool {
+			return input.countBytes() <= largeMergeBytes/2 || !db.HasRoomFor(input.countBytes())
 		})
 		if len(large) > 0 {
 			schedule.hasLargeMerge = db.startJob([]mergeInput{slices.MinFunc(large, compareInputs)}, &schedule.hasLargeMerge)
 		}
 	}
 	if !schedule.hasSmallMerges {
-		small, totalBytes := current.listDueMerges(schedule.isMerging, largeMergeBytes), uint64(0)
+		small, totalBytes := db.listDueMerges(current, schedule.isMerging, largeMergeBytes), uint64(0)
 		slices.SortFunc(small, compareInputs)
 		for index := range small {
 			if totalBytes += small[index].countBytes(); totalBytes >= largeMergeBytes {
@@ -74,8 +74,8 @@ func (db *DB) startMerges() {
 	}
 }
 
-// hasRoomFor reports whether a tenth of the disk or 8 GiB would stay free. Without a large merge, reads only take longer.
-func (db *DB) hasRoomFor(length uint64) bool {
+// HasRoomFor reports whether a tenth of the disk or 8 GiB would stay free. Without a large merge, reads only take longer.
+func (db *DB) HasRoomFor(length uint64) bool {
 	const reserveDivisor, maxReserveBytes = 10, 8 << 30
 	usage, err := db.options.FS.GetDiskUsage(db.options.Directory)
 	return err != nil || usage.AvailBytes >= length+min(usage.TotalBytes/reserveDivisor, maxReserveBytes)
@@ -166,7 +166,8 @@ func (output *output) writeMergedRun(input *mergeInput) (*storedRun, error) {
 	output.beginRun(input.space)
 	merger := sortedrun.NewSequentialMerger(listRuns(input.runs), readAheadBytes)
 	for entry, entryCount := merger.Next(), 1; entry != nil; entry, entryCount = merger.Next(), entryCount+1 {
-		if !entry.IsRemoved || !input.includesOldest {
+		entry.IsNew = entry.IsNew && !input.crossesBases
+		if !entry.IsRemoved || !entry.IsNew && !input.includesOldest {
 			output.encoder.Add(entry)
 		}
 		if entryCount%entriesPerStep == 0 {
@@ -178,23 +179,32 @@ func (output *output) writeMergedRun(input *mergeInput) (*storedRun, error) {
 	if err := merger.Err(); err != nil {
 		return nil, err
 	}
-	return output.finishRun()
+	merged, err := output.finishRun()
+	if merged != nil {
+		merged.base = input.runs[len(input.runs)-1].base
+	}
+	return merged, err
 }
 
-// replaceRuns keeps what readers have learned about the space, because its content is the same. merged may be nil.
+// replaceRuns takes a merged run that may be nil.
 func (changed *view) replaceRuns(input mergeInput, merged *storedRun) {
 	old := changed.spaces[input.space]
 	if old == nil || !slices.Contains(old.runs, input.runs[0]) {
-		return // The space was dropped.
+		return // The runs were dropped.
 	}
 	first := slices.Index(old.runs, input.runs[0])
 	runs := slices.Delete(slices.Clone(old.runs), first, first+len(input.runs))
 	if merged != nil {
 		runs = slices.Insert(runs, first, merged)
 	}
-	if len(runs) == 0 {
-		delete(changed.spaces, input.space)
+	changed.setRuns(input.space, runs)
+}
+
+// setRuns keeps what readers have learned about the space, which must gain no entry.
+func (changed *view) setRuns(space Space, runs []*storedRun) {
+	if old := changed.spaces[space]; len(runs) == 0 {
+		delete(changed.spaces, space)
 	} else {
-		changed.spaces[input.space] = &spaceView{runs: runs, filter: old.filter, gaps: old.gaps, previousGaps: old.previousGaps, changeCount: old.changeCount}
+		changed.spaces[space] = &spaceView{runs: runs, filter: old.filter, gaps: old.gaps, previousGaps: old.previousGaps, changeCount: old.changeCount}
 	}
 }

@@ -16,6 +16,10 @@ const (
 	// Once more than maxSmallFileCount files use less than smallFileBytes each, their runs move into one.
 	smallFileBytes    = 2 << 20
 	maxSmallFileCount = 32
+	// While more than maxWaitingBases bases wait for their base runs, each is merged into one run. Beyond
+	// maxSeparateBases, merges cross boundaries unless Options.SeparatesBases is set.
+	maxWaitingBases  = 3
+	maxSeparateBases = 8
 )
 
 // selectMergedRuns returns the number of newest runs to merge, which have at most maxBytes in total. seekCount is the number of
@@ -65,8 +69,9 @@ func selectRewrittenFiles(usedBytes map[*runFile]uint64, isMerging map[*storedRu
 type mergeInput struct {
 	space Space
 	runs  []*storedRun
-	// includesOldest allows the merge to drop removed entries.
-	includesOldest bool
+	// includesOldest allows the merge to drop all removed entries, and crossesBases allows it to drop none, because a
+	// base run can have an entry that the input adds and removes.
+	includesOldest, crossesBases bool
 }
 
 func (input *mergeInput) countBytes() (length uint64) {
@@ -76,21 +81,51 @@ func (input *mergeInput) countBytes() (length uint64) {
 	return length
 }
 
+// splitByBase returns the lists of runs within which merges stay.
+func (db *DB) splitByBase(space Space, runs []*storedRun) (groups [][]*storedRun) {
+	if !db.movesToBase(space) {
+		return [][]*storedRun{runs}
+	}
+	for start, end := 0, 1; start < len(runs); end++ {
+		if end == len(runs) || runs[end].base != runs[start].base {
+			groups, start = append(groups, runs[start:end]), end
+		}
+	}
+	if len(groups) > maxSeparateBases && !db.options.SeparatesBases {
+		return [][]*storedRun{runs}
+	}
+	return groups
+}
+
 // listDueMerges returns disjoint inputs of at most maxBytes each, without the runs that are being merged.
-func (current *view) listDueMerges(isMerging map[*storedRun]bool, maxBytes uint64) (inputs []mergeInput) {
+func (db *DB) listDueMerges(current *view, isMerging map[*storedRun]bool, maxBytes uint64) (inputs []mergeInput) {
 	isRewritten := selectRewrittenFiles(current.usedBytes, isMerging)
 	for space, content := range current.spaces {
-		runs, firstIdle := content.runs, len(content.runs)
-		for firstIdle > 0 && !isMerging[runs[firstIdle-1]] {
-			firstIdle--
+		groups, currentBase := db.splitByBase(space, content.runs), db.currentBase.Load()
+		staysLocal := !db.movesToBase(space)
+		newInput := func(runs []*storedRun) mergeInput {
+			lastBase := runs[len(runs)-1].base
+			return mergeInput{space, runs, runs[0] == content.runs[0] && (staysLocal || lastBase == 0), !staysLocal && runs[0].base != lastBase}
 		}
-		first := len(runs) - selectMergedRuns(runs[firstIdle:], maxBytes, content.filter.seekCount.Load(), firstIdle == 0)
-		if first < len(runs) {
-			inputs = append(inputs, mergeInput{space, runs[first:], first == 0})
-		}
-		for index, run := range runs[:first] {
-			if isRewritten[run.file] && !isMerging[run] && run.Length <= maxBytes {
-				inputs = append(inputs, mergeInput{space, runs[index : index+1], index == 0})
+		for _, runs := range groups {
+			firstIdle, first := len(runs), len(runs)
+			for firstIdle > 0 && !isMerging[runs[firstIdle-1]] {
+				firstIdle--
+			}
+			if whole := newInput(runs); staysLocal || runs[len(runs)-1].base >= currentBase || whole.crossesBases {
+				first -= selectMergedRuns(runs[firstIdle:], maxBytes, content.filter.seekCount.Load(), firstIdle == 0 && whole.includesOldest)
+			} else if len(groups) <= maxWaitingBases {
+				continue // A base run will soon replace these.
+			} else if firstIdle == 0 && len(runs) > 1 && whole.countBytes() <= maxBytes {
+				first = 0
+			}
+			if first < len(runs) {
+				inputs = append(inputs, newInput(runs[first:]))
+			}
+			for index, run := range runs[:first] {
+				if isRewritten[run.file] && !isMerging[run] && run.Length <= maxBytes {
+					inputs = append(inputs, newInput(runs[index:index+1]))
+				}
 			}
 		}
 	}

@@ -20,6 +20,10 @@ func cutPrefix(key []byte, valueCount int) []byte {
 
 // IsPrefixKnownAbsent reports whether a filter or a gap rules out all keys that start with prefix, which has valueCount values.
 func (db *DB) IsPrefixKnownAbsent(space Space, prefix []byte, valueCount int) bool {
+	return db.isPrefixLocallyAbsent(space, prefix, valueCount) && db.getBaseSpace(space).isKnownAbsent(prefix, valueCount)
+}
+
+func (db *DB) isPrefixLocallyAbsent(space Space, prefix []byte, valueCount int) bool {
 	content := db.getSpace(space)
 	if content == nil || content.filter.excludesKey(prefix, valueCount) {
 		return true
@@ -28,8 +32,31 @@ func (db *DB) IsPrefixKnownAbsent(space Space, prefix []byte, valueCount int) bo
 	return found && !bytes.HasPrefix(known.upper, prefix)
 }
 
-// HasPrefix reports whether a key starts with prefix, which has valueCount values.
-func (db *DB) HasPrefix(space Space, prefix []byte, valueCount int) (found bool, _ error) {
+// HasPrefix reports whether a key starts with prefix, which has valueCount values. retry is as for Scan.
+func (db *DB) HasPrefix(space Space, prefix []byte, valueCount int, retry func(error) bool) (found bool, err error) {
+	if found, err = db.hasLocalPrefix(space, prefix, valueCount); found || err != nil || db.getBaseSpace(space).isKnownAbsent(prefix, valueCount) {
+		return found, err
+	}
+	iterator, err := db.Scan(space, sortedrun.Selection{Lower: prefix, Upper: table.AppendPrefixEnd(bytes.Clone(prefix))}, retry)
+	if iterator == nil {
+		return false, err
+	}
+	defer iterator.Close()
+	return iterator.hasLiveEntry(), iterator.Err()
+}
+
+func (iterator *Iterator) hasLiveEntry() bool {
+	entry, removedCount := iterator.NextChange(), 0
+	for ; entry != nil && entry.IsRemoved; entry = iterator.NextChange() {
+		removedCount++
+	}
+	if removedCount > maxShortSeekSteps {
+		iterator.content.filter.hadLongSeek.Store(true)
+	}
+	return entry != nil
+}
+
+func (db *DB) hasLocalPrefix(space Space, prefix []byte, valueCount int) (found bool, _ error) {
 	iterator, err := db.NewIterator(space)
 	if err != nil {
 		return false, err
@@ -43,15 +70,7 @@ func (db *DB) HasPrefix(space Space, prefix []byte, valueCount int) (found bool,
 	if !shouldProbe {
 		iterator.Select(sortedrun.Selection{Lower: prefix, Upper: upper})
 	}
-	if !shouldProbe || iterator.probeGap(prefix, upper) {
-		entry, removedCount := iterator.NextChange(), 0
-		for ; entry != nil && entry.IsRemoved; entry = iterator.NextChange() {
-			removedCount++
-		}
-		if found = entry != nil; removedCount > maxShortSeekSteps {
-			content.filter.hadLongSeek.Store(true)
-		}
-	}
+	found = (!shouldProbe || iterator.probeGap(prefix, upper)) && iterator.hasLiveEntry()
 	if !found && (!shouldProbe || content.gaps.hasManyGaps()) {
 		db.recordMiss(space, content.filter, valueCount)
 	}

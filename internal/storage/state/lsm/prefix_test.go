@@ -23,7 +23,7 @@ func TestOnlySeekOverManyRemovedEntriesIsLong(t *testing.T) {
 		}
 	}))
 	for prefix := byte(1); prefix <= 3; prefix++ {
-		found, err := db.HasPrefix(filteredSpace, []byte{prefix}, 1)
+		found, err := db.HasPrefix(filteredSpace, []byte{prefix}, 1, nil)
 		require.NoError(t, err)
 		require.Equal(t, prefix == 2, found)
 		require.Equal(t, prefix == 3, db.HadLongSeek(filteredSpace))

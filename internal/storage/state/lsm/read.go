@@ -36,10 +36,27 @@ func (iterator *Iterator) probeGap(lower, upper []byte) (hasEntry bool) {
 	return false
 }
 
-// Scan returns an iterator over a selection, or nil if its range is known to be empty.
-func (db *DB) Scan(space Space, selection sortedrun.Selection) (*Iterator, error) {
+// Scan returns an iterator over a selection, or nil if its range is known to be empty. retry, unless nil, receives the
+// error of a read from the archive and says whether to repeat it.
+func (db *DB) Scan(space Space, selection sortedrun.Selection, retry func(error) bool) (*Iterator, error) {
+	if selection.Upper != nil && bytes.Compare(selection.Lower, selection.Upper) >= 0 {
+		return nil, nil
+	}
+	iterator, err := db.scanLocalRuns(space, selection)
+	if err == nil && iterator == nil && !db.getBaseSpace(space).isKnownEmpty(selection.Lower, selection.Upper) {
+		if iterator, err = db.NewIterator(space); err == nil {
+			iterator.Select(selection)
+		}
+	}
+	if base := db.getBaseSpace(space); iterator != nil && base != nil {
+		iterator.baseScan = baseScan{space: space, base: base, retry: retry, selection: selection}
+	}
+	return iterator, err
+}
+
+func (db *DB) scanLocalRuns(space Space, selection sortedrun.Selection) (*Iterator, error) {
 	lower, upper := selection.Lower, selection.Upper
-	if upper != nil && bytes.Compare(lower, upper) >= 0 || db.IsKnownEmpty(space, lower, upper) {
+	if db.isLocallyEmpty(space, lower, upper) {
 		return nil, nil
 	}
 	iterator, err := db.NewIterator(space)
@@ -62,6 +79,10 @@ func (db *DB) Scan(space Space, selection sortedrun.Selection) (*Iterator, error
 
 // IsKnownEmpty reports whether a gap covers [lower, upper). It never seeks.
 func (db *DB) IsKnownEmpty(space Space, lower, upper []byte) bool {
+	return db.isLocallyEmpty(space, lower, upper) && db.getBaseSpace(space).isKnownEmpty(lower, upper)
+}
+
+func (db *DB) isLocallyEmpty(space Space, lower, upper []byte) bool {
 	content := db.getSpace(space)
 	return content == nil || content.gaps.coversRange(lower, upper)
 }
@@ -74,17 +95,18 @@ func (db *DB) WasKnownEmpty(space Space, lower, upper []byte) bool {
 		return false
 	}
 	content := current.spaces[space]
-	return content != nil && content.previousGaps != nil && content.changeCount == current.commitCount && content.previousGaps.coversRange(lower, upper)
+	return content != nil && content.previousGaps != nil && content.changeCount == current.commitCount && content.previousGaps.coversRange(lower, upper) &&
+		db.getBaseSpace(space).isKnownEmpty(lower, upper)
 }
 
 // IsKnownAbsent reports whether a filter or a gap rules key out. It never seeks.
 func (db *DB) IsKnownAbsent(space Space, key []byte) bool {
 	content := db.getSpace(space)
-	if content == nil || content.filter.excludesKey(key, 0) {
-		return true
+	isAbsent := content == nil || content.filter.excludesKey(key, 0)
+	if !isAbsent {
+		_, isAbsent = content.gaps.getGap(key)
 	}
-	_, found := content.gaps.getGap(key)
-	return found
+	return isAbsent && db.getBaseSpace(space).isKnownAbsent(key, 0)
 }
 
 // PrefetchFilter starts loading the part of a filter that IsKnownAbsent reads into the CPU cache.
@@ -97,26 +119,40 @@ func (db *DB) PrefetchFilter(space Space, key []byte) {
 	}
 }
 
-// Get returns the version and a copy of the value of key.
+// Get returns the version and a copy of the value of key, from the local runs.
 func (db *DB) Get(space Space, key []byte) (version uint64, value []byte, found bool, _ error) {
+	entry, hasEntry, err := db.getLocalEntry(space, key)
+	return entry.Version, entry.Value, hasEntry && !entry.IsRemoved, err
+}
+
+// GetVersion returns the version of key.
+func (db *DB) GetVersion(space Space, key []byte) (version uint64, found bool, _ error) {
+	if entry, hasEntry, err := db.getLocalEntry(space, key); hasEntry || err != nil {
+		return entry.Version, hasEntry && !entry.IsRemoved, err
+	}
+	return db.getFromBase(space, key)
+}
+
+// getLocalEntry returns an entry without its key.
+func (db *DB) getLocalEntry(space Space, key []byte) (_ sortedrun.Entry, hasEntry bool, _ error) {
 	if content := db.getSpace(space); content == nil || content.filter.excludesKey(key, 0) {
-		return 0, nil, false, nil
+		return sortedrun.Entry{}, false, nil
 	}
 	iterator, err := db.NewIterator(space)
 	if err != nil {
-		return 0, nil, false, err
+		return sortedrun.Entry{}, false, err
 	}
 	defer iterator.Close()
 	content := iterator.content
 	_, isAbsent, shouldProbe := content.gaps.lookUpGap(key)
 	if isAbsent {
-		return 0, nil, false, nil
+		return sortedrun.Entry{}, false, nil
 	}
 	if entry := iterator.merger.Find(key); entry != nil {
 		if shouldProbe {
 			content.gaps.refundProbe()
 		}
-		return entry.Version, bytes.Clone(entry.Value), !entry.IsRemoved, nil
+		return sortedrun.Entry{Version: entry.Version, IsRemoved: entry.IsRemoved, Value: bytes.Clone(entry.Value)}, true, nil
 	}
 	if !shouldProbe || content.gaps.hasManyGaps() {
 		db.recordMiss(space, content.filter, 0)
@@ -124,10 +160,10 @@ func (db *DB) Get(space Space, key []byte) (version uint64, value []byte, found 
 	if shouldProbe {
 		iterator.probeGap(key, []byte{})
 	}
-	return 0, nil, false, iterator.Err()
+	return sortedrun.Entry{}, false, iterator.Err()
 }
 
-// ListSpaces returns the spaces in [first, end) that have entries, which may all be removed ones.
+// ListSpaces returns the spaces in [first, end) that have local entries, which may all be removed ones.
 func (db *DB) ListSpaces(first, end Space) (spaces []Space, _ error) {
 	current := db.current.Load()
 	if current == nil {

@@ -80,7 +80,7 @@ func requireRange(t *testing.T, db *DB, space Space, exists []bool, lower, upper
 			expected = append(expected, number)
 		}
 	}
-	iterator, err := db.Scan(space, sortedrun.Selection{Lower: encodeKey(lower), Upper: encodeKey(upper)})
+	iterator, err := db.Scan(space, sortedrun.Selection{Lower: encodeKey(lower), Upper: encodeKey(upper)}, nil)
 	require.NoError(t, err)
 	if iterator != nil {
 		defer iterator.Close()

@@ -29,7 +29,7 @@ type runFile struct {
 }
 
 func (file *runFile) newRun(summary sortedrun.Summary, offset uint64) *storedRun {
-	return &storedRun{sortedrun.Run{Summary: summary, File: file, Offset: int64(offset), FileID: file.number}, file}
+	return &storedRun{sortedrun.Run{Summary: summary, File: file, Offset: int64(offset), FileID: file.number}, file, 0}
 }
 
 // openRunFile gives the caller one reference.
@@ -108,7 +108,7 @@ func (db *DB) verifyFile(file *runFile, progress *VerifyProgress, throttle func(
 		buffer = buffer[:min(stepBytes, file.length-progress.Offset)]
 		err = durable.ReadAt(file, buffer, int64(progress.Offset))
 		if current.release(); err != nil {
-			return fmt.Errorf("index file %s: %w", path, classifyError(err))
+			return fmt.Errorf("index file %s: %w", path, ClassifyError(err))
 		}
 		progress.Checksum = crc32.Update(progress.Checksum, castagnoli, buffer)
 	}

@@ -12,6 +12,8 @@ import (
 type storedRun struct {
 	sortedrun.Run
 	file *runFile
+	// base is the number of the base with the run's newest changes, or 0 in a space that stays local.
+	base uint64
 }
 
 func listRuns(stored []*storedRun) []*sortedrun.Run {

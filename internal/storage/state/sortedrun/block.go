@@ -43,7 +43,9 @@ type Entry struct {
 	Version uint64
 	// IsRemoved marks a key that overrides the entries of older runs, but does not exist.
 	IsRemoved bool
-	Value     []byte
+	// IsNew means that the key did not exist before the run's changes, so that its removal overrides nothing.
+	IsNew bool
+	Value []byte
 }
 
 // computeChecksum covers the block's offset in its run, so that a block at another offset is invalid.
@@ -51,7 +53,8 @@ func computeChecksum(content []byte, offset uint64) uint32 {
 	return crc32.Update(uint32(offset), castagnoli, content)
 }
 
-func countSharedBytes(left, right []byte) (length int) {
+// CountSharedBytes returns the length of the longest common prefix.
+func CountSharedBytes(left, right []byte) (length int) {
 	limit := min(len(left), len(right))
 	for ; length+8 <= limit; length += 8 {
 		if difference := binary.LittleEndian.Uint64(left[length:]) ^ binary.LittleEndian.Uint64(right[length:]); difference != 0 {
@@ -96,7 +99,11 @@ func (block *blockBuilder) addEntry(entry *Entry, sharedLength int) {
 	if len(entry.Value) > 0 {
 		header |= hasValueFlag
 	}
-	encoded := binary.AppendUvarint(binary.AppendUvarint(block.entries, uint64(sharedLength)), header)
+	prefixHeader := uint64(sharedLength) << 1
+	if entry.IsNew {
+		prefixHeader++
+	}
+	encoded := binary.AppendUvarint(binary.AppendUvarint(block.entries, prefixHeader), header)
 	encoded = binary.AppendVarint(append(encoded, suffix...), int64(entry.Version-block.lastVersion))
 	if len(entry.Value) > 0 {
 		encoded = append(binary.AppendUvarint(encoded, uint64(len(entry.Value))), entry.Value...)
@@ -172,16 +179,16 @@ func (block *blockCursor) moveToNext() bool {
 		block.nextRestart++
 		block.Key, block.Version, block.nextRestartOffset = block.Key[:0], 0, block.getRestartOffset(block.nextRestart)
 	}
-	sharedLength, offset := readUvarint(entries, offset)
+	prefixHeader, offset := readUvarint(entries, offset)
 	header, offset := readUvarint(entries, offset)
-	suffixLength := header >> flagCount
+	sharedLength, suffixLength := prefixHeader>>1, header>>flagCount
 	if offset > len(entries) || sharedLength > uint64(len(block.Key)) || suffixLength > uint64(len(entries)-offset) {
 		return block.markMalformed()
 	}
 	block.Key = append(block.Key[:sharedLength], entries[offset:offset+int(suffixLength)]...)
 	difference, offset := readUvarint(entries, offset+int(suffixLength))
 	block.Version += difference>>1 ^ -(difference & 1)
-	block.IsRemoved, block.Value = header&removedFlag != 0, nil
+	block.IsRemoved, block.IsNew, block.Value = header&removedFlag != 0, prefixHeader&1 != 0, nil
 	if header&hasValueFlag != 0 {
 		var valueLength uint64
 		if valueLength, offset = readUvarint(entries, offset); offset > len(entries) || valueLength > uint64(len(entries)-offset) {
@@ -221,7 +228,7 @@ func (block *blockCursor) moveToPrevious() bool {
 }
 
 func (block *blockCursor) getRestartKey(restart int) []byte {
-	header, offset := readUvarint(block.entries, block.getRestartOffset(restart)+1) // The shared length is one byte of 0.
+	header, offset := readUvarint(block.entries, block.getRestartOffset(restart)+1) // The first header is one byte.
 	if offset > len(block.entries) || header>>flagCount > uint64(len(block.entries)-offset) {
 		block.markMalformed()
 		return nil

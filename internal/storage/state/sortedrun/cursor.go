@@ -133,6 +133,17 @@ func (cursor *Cursor) Find(key []byte, hash uint64) bool {
 	}
 }
 
+// SeekFirst implements Source.
+func (cursor *Cursor) SeekFirst(selection *Selection) bool {
+	switch {
+	case !cursor.run.MayOverlap(selection.Lower, selection.Upper):
+		return false
+	case selection.IsReverse:
+		return cursor.SeekReverse(selection.Upper, selection.MinVersion)
+	}
+	return cursor.SeekForward(selection.Lower, selection.MinVersion)
+}
+
 // SeekForward moves to the first entry at or after lower, and makes Next ascend. Both skip entries below minVersion.
 func (cursor *Cursor) SeekForward(lower []byte, minVersion uint64) bool {
 	return cursor.seekBound(lower, minVersion, false)

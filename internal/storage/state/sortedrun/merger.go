@@ -9,9 +9,22 @@ type Selection struct {
 	IsReverse    bool
 }
 
-// Merger visits the union of several runs. Of the selected entries with one key, it returns that of the last run.
+// Source is a position in sorted entries. The methods that move it return false at the end and after an error.
+type Source interface {
+	// SeekFirst moves to the first selected entry. Later ones may lie beyond the selection's bounds.
+	SeekFirst(selection *Selection) bool
+	Next() bool
+	// Find moves to the entry of key, if there is one. hash is HashKey(key). Only SeekFirst or Find may follow.
+	Find(key []byte, hash uint64) bool
+	// GetEntry returns the current entry, which is valid until the source moves. The caller may change only its IsNew.
+	GetEntry() *Entry
+	Err() error
+}
+
+// Merger visits the union of several runs. Of the selected entries with one key, it returns that of the last run, with
+// the IsNew of the first.
 type Merger struct {
-	cursors   []Cursor
+	cursors   []Source
 	selection Selection
 	// heads has the cursors that are not at their end, with distinct keys. The last one is the next to be visited.
 	heads     []mergeHead
@@ -22,24 +35,28 @@ type Merger struct {
 type mergeHead struct {
 	entry       *Entry
 	cursorIndex int
+	// oldestIndex is the first cursor that had the key.
+	oldestIndex int
 }
 
-// NewMerger returns a Merger that selects everything in runs, which start with the oldest. cache may be nil.
-func NewMerger(runs []*Run, cache *Cache) Merger {
-	merger := Merger{cursors: make([]Cursor, len(runs))}
-	for index, run := range runs {
-		merger.cursors[index] = run.NewCursor(cache)
-	}
-	return merger
-}
+// MergeSources returns a Merger that selects everything in sources, which start with the oldest.
+func MergeSources(sources []Source) Merger { return Merger{cursors: sources} }
+
+// NewMerger is MergeSources for runs. cache may be nil.
+func NewMerger(runs []*Run, cache *Cache) Merger { return mergeRuns(runs, cache, 0) }
 
 // NewSequentialMerger is NewMerger for one ascending pass. It reads windowBytes at a time, and uses no cache.
 func NewSequentialMerger(runs []*Run, windowBytes uint64) Merger {
-	merger := NewMerger(runs, nil)
+	return mergeRuns(runs, nil, windowBytes)
+}
+
+func mergeRuns(runs []*Run, cache *Cache, windowBytes uint64) Merger {
+	cursors, sources := make([]Cursor, len(runs)), make([]Source, len(runs))
 	for index, run := range runs {
-		merger.cursors[index].window = make([]byte, 0, min(windowBytes, run.Length))
+		cursors[index], sources[index] = run.NewCursor(cache), &cursors[index]
+		cursors[index].window = make([]byte, 0, min(windowBytes, run.Length))
 	}
-	return merger
+	return MergeSources(sources)
 }
 
 // Select restarts the Merger. The bounds must stay unchanged while it is in use.
@@ -54,11 +71,11 @@ func (merger *Merger) SetUpper(upper []byte) { merger.selection.Upper = upper }
 func (merger *Merger) Find(key []byte) *Entry {
 	hash := HashKey(key)
 	for index := len(merger.cursors) - 1; index >= 0 && merger.err == nil; index-- {
-		cursor := &merger.cursors[index]
+		cursor := merger.cursors[index]
 		if cursor.Find(key, hash) {
 			return cursor.GetEntry()
 		}
-		merger.err = cursor.err
+		merger.err = cursor.Err()
 	}
 	return nil
 }
@@ -89,22 +106,15 @@ func (merger *Merger) Next() *Entry {
 
 func (merger *Merger) seekCursors() {
 	merger.isStarted = true
-	selection := &merger.selection
-	for index := range merger.cursors {
-		switch cursor := &merger.cursors[index]; {
-		case !cursor.run.MayOverlap(selection.Lower, selection.Upper):
-		case selection.IsReverse:
-			merger.insertCursor(index, cursor.SeekReverse(selection.Upper, selection.MinVersion))
-		default:
-			merger.insertCursor(index, cursor.SeekForward(selection.Lower, selection.MinVersion))
-		}
+	for index, cursor := range merger.cursors {
+		merger.insertCursor(index, cursor.SeekFirst(&merger.selection))
 	}
 }
 
 // insertCursor adds a cursor that has just moved to heads. Of two cursors with one key, the older one moves on.
 func (merger *Merger) insertCursor(index int, isValid bool) {
 	for ; isValid; isValid = merger.cursors[index].Next() {
-		added := mergeHead{merger.cursors[index].GetEntry(), index}
+		added := mergeHead{merger.cursors[index].GetEntry(), index, index}
 		position, isEqual := merger.findPosition(added.entry.Key)
 		if !isEqual {
 			heads := append(merger.heads, added)
@@ -114,11 +124,16 @@ func (merger *Merger) insertCursor(index int, isValid bool) {
 			heads[position], merger.heads = added, heads
 			return
 		}
-		if equal := &merger.heads[position]; equal.cursorIndex < index {
+		equal, oldestIndex, isNew := &merger.heads[position], index, added.entry.IsNew
+		if equal.oldestIndex < index {
+			oldestIndex, isNew = equal.oldestIndex, equal.entry.IsNew
+		}
+		if equal.cursorIndex < index {
 			index, *equal = equal.cursorIndex, added
 		}
+		equal.oldestIndex, equal.entry.IsNew = oldestIndex, isNew
 	}
-	if err := merger.cursors[index].err; err != nil {
+	if err := merger.cursors[index].Err(); err != nil {
 		merger.err = err
 	}
 }

@@ -117,7 +117,7 @@ func TestBytesDependOnlyOnTheEntries(t *testing.T) {
 	entries := buildAscendingEntries(30_000)
 	_, expected := buildRun(t, entries, true)
 	hash := sha256.Sum256(expected)
-	require.Equal(t, "b5f426ad714c2471d2a96c82a8a53e2cecb11a797a3571419b60b76205ce1d7b", hex.EncodeToString(hash[:]), "the stored format has changed")
+	require.Equal(t, "460983247d0a4f5d7c164baa4be8d7d47dba7d7030478b8215f86362d1164ac1", hex.EncodeToString(hash[:]), "the stored format has changed")
 
 	var output bytes.Buffer
 	writer := Writer{Output: &output, HasFilters: true}

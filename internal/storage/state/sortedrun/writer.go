@@ -25,7 +25,7 @@ type Writer struct {
 // Add appends an entry, whose key must be above the previous one.
 func (writer *Writer) Add(entry *Entry) {
 	leaf, key := &writer.leaf, entry.Key
-	sharedLength := countSharedBytes(leaf.lastKey, key)
+	sharedLength := CountSharedBytes(leaf.lastKey, key)
 	if writer.summary.EntryCount == 0 {
 		leaf.restartInterval, writer.summary.firstPrefix = leafRestartInterval, bytes.Clone(cutBound(key))
 	} else if sharedLength == len(key) || sharedLength < len(leaf.lastKey) && key[sharedLength] < leaf.lastKey[sharedLength] {
@@ -72,7 +72,7 @@ func (writer *Writer) flushBlock(block *blockBuilder, parentIndex int) {
 	if !parent.hasRoomFor(&reference) {
 		writer.flushBlock(parent, parentIndex+1)
 	}
-	parent.addEntry(&reference, countSharedBytes(parent.lastKey, reference.Key))
+	parent.addEntry(&reference, CountSharedBytes(parent.lastKey, reference.Key))
 }
 
 // Finish completes the run and starts the next. A run without entries has no bytes.

@@ -16,6 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/keyrun"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -66,6 +67,9 @@ func PutSystemRows(t testing.TB, writer *state.Writer, rows ...catalog.Row) {
 type Model struct {
 	// WindowLength, unless 0, makes each batch store a conflict window of that many heights.
 	WindowLength proof.Height
+	// BaseLength, unless 0, makes each multiple of it a boundary. EffectiveRuns, unless nil, take effect with the next batch.
+	BaseLength    proof.Height
+	EffectiveRuns []keyrun.BaseRun
 
 	t        testing.TB
 	random   *rand.Rand
@@ -130,6 +134,13 @@ func (model *Model) queueBatch() []proof.Outcome {
 	}
 	if height := model.writer.Height(); model.WindowLength > 0 && height > model.WindowLength {
 		model.putSystemRow(catalog.WindowLayout{Generations: []catalog.WindowGeneration{{BaseHeight: height - model.WindowLength}}}.EncodeRow(), 0)
+	}
+	if height := model.writer.Height(); model.BaseLength > 0 && height%model.BaseLength == 0 {
+		model.putSystemRow(catalog.Boundary{Number: uint64(height/model.BaseLength) - 1, Height: height}.EncodeRows()[0], 0)
+	}
+	if model.EffectiveRuns != nil {
+		model.putSystemRow(catalog.EncodeRunsRow(model.EffectiveRuns), 0)
+		model.EffectiveRuns = nil
 	}
 	model.writer.SetCatalog(model.catalog)
 	model.catalogs, model.outcomes = append(model.catalogs, model.catalog), append(model.outcomes, outcomes)

@@ -1,0 +1,146 @@
+package partynode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/keyrun"
+)
+
+// A party's verifier builds and merges its base runs. The replica nodes report them, and read those in effect if they
+// share the verifier's archive.
+
+const (
+	// BaseRunPollInterval is the time between two steps of the work on base runs. A network without boundaries is polled less often.
+	BaseRunPollInterval = 200 * time.Millisecond
+	idlePollInterval    = 2 * time.Second
+	baseRunRetryDelay   = 5 * time.Second
+)
+
+func (partyNode *Node) chooseBaseRunRole() state.BaseRunRole {
+	switch runtime := partyNode.runtime; {
+	case runtime.Self.Role == proof.RoleVerifier:
+		return state.BuildsBaseRuns
+	case runtime.Archive != nil && runtime.Archive.IsRemote():
+		return state.AdoptsBaseRuns
+	}
+	return state.IgnoresBaseRuns
+}
+
+func (partyNode *Node) registerBaseRunMetrics() {
+	runtime, store := partyNode.runtime, partyNode.State
+	runtime.RegisterGauge("boundaries", "Bases that have ended.", func() float64 { return float64(store.Snapshot().VersionCount(catalog.BasesID)) })
+	runtime.RegisterGauge("base_runs", "Base runs that this node's indexes read.", func() float64 { return float64(len(store.BaseRuns().ListActive())) })
+	runtime.RegisterGauge("bases_in_runs", "Bases whose index entries this node reads from base runs.", func() float64 {
+		return float64(keyrun.CountBases(store.BaseRuns().ListActive()))
+	})
+}
+
+// RepeatBaseRunStep calls step from the first boundary on, until ctx ends. It repeats it at once if that says so. A
+// failure costs only disk space, so it is logged; a failed store stops the node itself.
+func (partyNode *Node) RepeatBaseRunStep(ctx context.Context, action string, step func(context.Context) (hasMoreWork bool, _ error)) error {
+	for isFailing := false; ; {
+		delay := idlePollInterval
+		if partyNode.State.Snapshot().VersionCount(catalog.BasesID) > 0 {
+			hasMoreWork, err := step(ctx)
+			if err != nil && !isFailing && ctx.Err() == nil {
+				partyNode.runtime.Logger.Warn("cannot "+action, "error", err)
+			}
+			switch delay, isFailing = BaseRunPollInterval, err != nil; {
+			case isFailing:
+				delay = baseRunRetryDelay
+			case hasMoreWork:
+				delay = 0
+			}
+		}
+		if err := notify.Sleep(ctx, delay); err != nil {
+			return err
+		}
+	}
+}
+
+// maintainBaseRuns builds and merges them at a verifier, and adopts them at a replica node.
+func (partyNode *Node) maintainBaseRuns(ctx context.Context) error {
+	runs := partyNode.State.BaseRuns()
+	if partyNode.runtime.Self.Role != proof.RoleVerifier {
+		return partyNode.RepeatBaseRunStep(ctx, "adopt base runs", func(ctx context.Context) (bool, error) {
+			return false, errors.Join(runs.Adopt(ctx), partyNode.Hashes.DiscardArchived(runs.GetLastHeight()))
+		})
+	}
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workers.Go(func() { _ = partyNode.mergeBaseRuns(ctx) }) // It ends with ctx.
+	return partyNode.RepeatBaseRunStep(ctx, "build a base run", func(ctx context.Context) (bool, error) {
+		isBuilt, err := runs.BuildNext(ctx, partyNode.Hashes.ListTransactions)
+		return isBuilt, errors.Join(err, partyNode.Hashes.DiscardArchived(runs.GetLastHeight()))
+	})
+}
+
+// mergeBaseRuns runs each due merge beside the others, so that the largest delays no later one.
+func (partyNode *Node) mergeBaseRuns(ctx context.Context) error {
+	const maxMergeCount = 4
+	runs, results := partyNode.State.BaseRuns(), map[uint64]chan error{}
+	var merges sync.WaitGroup
+	defer merges.Wait()
+	return partyNode.RepeatBaseRunStep(ctx, "merge base runs", func(ctx context.Context) (_ bool, err error) {
+		for base, result := range results {
+			if len(result) > 0 {
+				err = errors.Join(err, <-result)
+				delete(results, base)
+			}
+		}
+		for _, base := range runs.ListDueMerges() {
+			if results[base] == nil && len(results) < maxMergeCount && err == nil {
+				result := make(chan error, 1)
+				results[base] = result
+				merges.Go(func() { result <- runs.Merge(ctx, base) })
+			}
+		}
+		return false, err
+	})
+}
+
+// RetireBaseRuns is for a verifier. It compares its base runs with those that getCountersigned returns, and deletes the
+// ones that they have replaced. A shared archive keeps them for the trust period, for replica nodes that are behind.
+func (partyNode *Node) RetireBaseRuns(ctx context.Context, getCountersigned func() []keyrun.BaseRun) error {
+	runtime, runs, isReported := partyNode.runtime, partyNode.State.BaseRuns(), map[keyrun.Span]bool{}
+	return partyNode.RepeatBaseRunStep(ctx, "delete replaced base runs", func(ctx context.Context) (bool, error) {
+		countersigned := getCountersigned()
+		for _, own := range runs.ListBuilt() {
+			if index := slices.IndexFunc(countersigned, func(run keyrun.BaseRun) bool { return run.Span == own.Span && run != own }); index >= 0 && !isReported[own.Span] {
+				isReported[own.Span] = true
+				partyNode.raiseAlarm(alarmstore.Alarm{
+					Kind: alarmstore.KindWrongState, Subject: "base runs of " + runtime.Self.Name, Height: own.LastHeight,
+					Message: fmt.Sprintf("%s has built the run of the bases %s with root %s, and a quorum has reported %s. It keeps its own, and proves no key range from that one",
+						runtime.Self.Name, own.Span, own.Root(), countersigned[index].Root()),
+				})
+			}
+		}
+		var retention time.Duration
+		if runtime.Archive.IsRemote() {
+			retention = partyNode.Ledger.Membership().Latest().Limits.TrustPeriod()
+		}
+		return false, runs.RemoveObsolete(ctx, countersigned, runtime.Now(), retention)
+	})
+}
+
+func (partyNode *Node) serveBuiltRuns([]byte) ([]byte, error) {
+	return keyrun.AppendBaseRuns(nil, partyNode.State.BaseRuns().ListBuilt()), nil
+}
+
+// FetchBuiltRuns asks a replica node's verifier which base runs it has built and stored.
+func (partyNode *Node) FetchBuiltRuns() (runs []keyrun.BaseRun, _ error) {
+	err := partyNode.history.GetSource(verifierclient.HistoryBaseRuns).Call(nil, func(reply *canon.Reader) { runs = keyrun.ReadBaseRuns(reply) })
+	return runs, err
+}

@@ -1,0 +1,233 @@
+package baserun
+
+import (
+	"bytes"
+	"runtime"
+
+	"github.com/vinterhall/vinterdb/internal/base/cpucache"
+	"github.com/vinterhall/vinterdb/internal/base/offheap"
+	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
+	"github.com/vinterhall/vinterdb/proof/keyrun"
+)
+
+// Index is the sections with one ID in adjacent runs. For equal keys, the newest run wins. It is safe for concurrent use.
+type Index struct {
+	sections []*Section // The oldest is first.
+	lastKey  []byte
+}
+
+// ListIndexes groups the sections of runs, which start with the oldest.
+func ListIndexes(runs []*Run) map[keyrun.BaseSectionID]*Index {
+	indexes := map[keyrun.BaseSectionID]*Index{}
+	for _, run := range runs {
+		for _, section := range run.Sections {
+			index := indexes[section.BaseSectionID]
+			if index == nil {
+				index = new(Index)
+				indexes[section.BaseSectionID] = index
+			}
+			if index.sections = append(index.sections, section); bytes.Compare(section.lastKey, index.lastKey) > 0 {
+				index.lastKey = section.lastKey
+			}
+		}
+	}
+	return indexes
+}
+
+// findKeyPage returns the page whose filter decides about key, which is whole or a unique prefix. isCertain means that
+// the section's bounds or directory have answered already, and mayHaveKey is then that answer.
+func (section *Section) findKeyPage(key []byte, filtering Filtering) (page int, mayHaveKey, isCertain bool) {
+	isPrefix := filtering > WholeKeys
+	if bytes.Compare(key, section.lastKey) > 0 {
+		return 0, false, true
+	} else if bytes.Compare(key, section.firstKey) < 0 {
+		return 0, isPrefix && bytes.HasPrefix(section.firstKey, key), true
+	}
+	page = section.findPage(key)
+	isCertain = section.Filtering != filtering
+	if next := page + 1; isPrefix && next < len(section.pages) && (len(key) < section.commonLength+8 || section.prefixes[next] == section.loadPrefix(key)) {
+		isCertain = isCertain || bytes.HasPrefix(section.getFirstKey(next), key)
+	}
+	runtime.KeepAlive(section)
+	return page, true, isCertain
+}
+
+// locateKey returns the first page that may have key, without I/O. hash is sortedrun.HashKey(key).
+func (section *Section) locateKey(key []byte, hash uint64, filtering Filtering) (page int, mayHaveKey bool) {
+	page, mayHaveKey, isCertain := section.findKeyPage(key, filtering)
+	if !isCertain {
+		filter, region := section.getFilter(page)
+		mayHaveKey = filter == nil || !excludesHash(selectBlock(filter, hash), hash)
+		runtime.KeepAlive(region)
+	}
+	return page, mayHaveKey
+}
+
+// locateSelection returns the page at which a scan starts, without I/O.
+func (section *Section) locateSelection(selection *sortedrun.Selection) (page int, mayHaveEntry bool) {
+	if section.maxVersion < selection.MinVersion || !section.mayOverlap(selection.Lower, selection.Upper) {
+		return 0, false
+	}
+	if section.Filtering.isOneUniqueKey(selection.Lower, selection.Upper) {
+		if page, mayHaveEntry = section.locateKey(selection.Lower, sortedrun.HashKey(selection.Lower), section.Filtering); !mayHaveEntry || !selection.IsReverse {
+			return page, mayHaveEntry
+		}
+	}
+	switch {
+	case !selection.IsReverse:
+		return section.findPage(selection.Lower), true
+	case selection.Upper == nil:
+		return len(section.pages) - 1, true
+	}
+	return section.findPage(selection.Upper), true
+}
+
+func (section *Section) hasVersionFrom(page int, minVersion uint64) bool {
+	return minVersion == 0 || section.run.readRecord(section.firstPage+page).maxVersion >= minVersion
+}
+
+// ExcludesKey is true only if no section has an entry for key, which is whole or a unique prefix, as filtering says. It performs no I/O.
+func (index *Index) ExcludesKey(key []byte, filtering Filtering) bool {
+	type probe struct {
+		block  *[filterBlockBytes]byte
+		region *offheap.Region
+	}
+	// The blocks are tested afterwards, so that their CPU cache misses overlap.
+	probes, hash := make([]probe, 0, 2*keyrun.MaxScheduledRuns), sortedrun.HashKey(key)
+	for _, section := range index.sections {
+		page, mayHaveKey, isCertain := section.findKeyPage(key, filtering)
+		if !mayHaveKey {
+			continue
+		} else if isCertain {
+			return false
+		}
+		filter, region := section.getFilter(page)
+		if filter == nil {
+			return false
+		}
+		probes = append(probes, probe{selectBlock(filter, hash), region})
+		cpucache.PrefetchValue(&probes[len(probes)-1].block[0])
+	}
+	for _, probe := range probes {
+		isExcluded := excludesHash(probe.block, hash)
+		if runtime.KeepAlive(probe.region); !isExcluded {
+			return false
+		}
+	}
+	return true
+}
+
+// IsAfterLastKey reports whether key is above all keys.
+func (index *Index) IsAfterLastKey(key []byte) bool { return bytes.Compare(key, index.lastKey) > 0 }
+
+// MayOverlap is false only if the index has no key in [lower, upper). A nil upper is unbounded.
+func (index *Index) MayOverlap(lower, upper []byte) bool {
+	for _, section := range index.sections {
+		if section.mayOverlap(lower, upper) {
+			return true
+		}
+	}
+	return false
+}
+
+// Reader searches an Index. It reads the pages that one search needs from different runs in parallel. It is not safe for concurrent use.
+type Reader struct {
+	// Retry, if set, receives the error of a read and says whether to repeat it.
+	Retry func(error) bool
+
+	cursors []cursor
+	merger  sortedrun.Merger
+}
+
+// NewReader returns a reader, which is reusable until it fails.
+func (index *Index) NewReader() *Reader {
+	reader, sources := &Reader{cursors: make([]cursor, len(index.sections))}, make([]sortedrun.Source, len(index.sections))
+	readPage := reader.readPage
+	for ordinal, section := range index.sections {
+		reader.cursors[ordinal] = cursor{section: section, readPage: readPage, readsAhead: true}
+		sources[ordinal] = &reader.cursors[ordinal]
+	}
+	reader.merger = sortedrun.MergeSources(sources)
+	return reader
+}
+
+func (reader *Reader) readPage(section *Section, page int) ([]byte, error) {
+	for {
+		if content, err := section.readPage(page); err == nil || reader.Retry == nil || !reader.Retry(err) {
+			return content, err
+		}
+	}
+}
+
+// prefetchPages starts to read the pages that locate selects, if they are several and the archive is remote.
+func (reader *Reader) prefetchPages(locate func(*Section) (page int, isNeeded bool)) {
+	if len(reader.cursors) < 2 || !reader.cursors[0].section.run.storage.Archive.IsRemote() {
+		return
+	}
+	var first *Section
+	var firstPage, count int
+	for index := range reader.cursors {
+		cursor := &reader.cursors[index]
+		page, isNeeded := locate(cursor.section)
+		if !isNeeded || cursor.leaves.content != nil && cursor.pageIndex == page {
+			continue
+		} else if count++; count == 1 {
+			first, firstPage = cursor.section, page
+		} else {
+			cursor.section.prefetchPages(page, page+1)
+		}
+	}
+	if count > 1 {
+		first.prefetchPages(firstPage, firstPage+1)
+	}
+}
+
+// Find returns the entry of key, or nil. It is valid until the next call. After nil, check Err.
+func (reader *Reader) Find(key []byte) *sortedrun.Entry {
+	hash := sortedrun.HashKey(key)
+	reader.prefetchPages(func(section *Section) (int, bool) { return section.locateKey(key, hash, WholeKeys) })
+	return reader.merger.Find(key)
+}
+
+// Select starts a scan. The bounds must stay unchanged during it.
+func (reader *Reader) Select(selection sortedrun.Selection) {
+	reader.prefetchPages(func(section *Section) (int, bool) {
+		page, mayHaveEntry := section.locateSelection(&selection)
+		return page, mayHaveEntry && section.hasVersionFrom(page, selection.MinVersion)
+	})
+	reader.merger.Select(selection)
+}
+
+// Next returns the scan's next entry, which may be a removed one and is valid until the next call. After nil, check Err.
+func (reader *Reader) Next() *sortedrun.Entry { return reader.merger.Next() }
+
+// Err returns the first error of Find or Next.
+func (reader *Reader) Err() error { return reader.merger.Err() }
+
+// FindNextKey returns a copy of the first key at or after key, or nil if there is none. It ends a scan.
+func (reader *Reader) FindNextKey(key []byte) (next []byte, _ error) {
+	reader.prefetchPages(func(section *Section) (int, bool) {
+		return section.findPage(key), bytes.Compare(section.firstKey, key) < 0 && bytes.Compare(key, section.lastKey) <= 0
+	})
+	for index := range reader.cursors {
+		cursor := &reader.cursors[index]
+		section, candidate := cursor.section, cursor.section.firstKey
+		if bytes.Compare(key, section.lastKey) > 0 {
+			continue
+		} else if bytes.Compare(key, candidate) > 0 {
+			page := section.findPage(key)
+			if cursor.loadPage(page) && cursor.seekInPage(key) {
+				candidate = cursor.entry.Key
+			} else if cursor.err != nil {
+				return nil, cursor.err
+			} else {
+				candidate = section.getFirstKey(min(page+1, len(section.pages)-1))
+			}
+		}
+		if next == nil || bytes.Compare(candidate, next) < 0 {
+			next = append([]byte{}, candidate...)
+		}
+	}
+	runtime.KeepAlive(reader)
+	return next, nil
+}

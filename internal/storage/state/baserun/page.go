@@ -1,0 +1,87 @@
+package baserun
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/merkle"
+)
+
+// A page is an aligned subtree of a section, and the unit of reading. It is stored as its leaves, each after its length.
+const (
+	pageLevel     = 6
+	leavesPerPage = 1 << pageLevel
+)
+
+// pageRecord describes a page in its section's directory.
+type pageRecord struct {
+	firstKey           []byte
+	root               proof.Hash
+	length, maxVersion uint64
+	// filterBlockCount is 0 in a section without filters.
+	filterBlockCount uint64
+	filterHash       proof.Hash
+}
+
+func (record *pageRecord) append(buffer []byte) []byte {
+	buffer = append(canon.AppendBytes(buffer, record.firstKey), record.root[:]...)
+	buffer = canon.AppendUvarint(canon.AppendUvarint(canon.AppendUvarint(buffer, record.length), record.maxVersion), record.filterBlockCount)
+	if record.filterBlockCount > 0 {
+		buffer = append(buffer, record.filterHash[:]...)
+	}
+	return buffer
+}
+
+// readPageRecord returns a record whose firstKey aliases the input.
+func readPageRecord(reader *canon.Reader) pageRecord {
+	record := pageRecord{reader.ReadBytes(), proof.ReadHash(reader), reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint(), proof.Hash{}}
+	if record.filterBlockCount > 0 {
+		record.filterHash = proof.ReadHash(reader)
+	}
+	return record
+}
+
+// pageLeaves locates the leaves of a page.
+type pageLeaves struct {
+	content      []byte
+	starts, ends [leavesPerPage]uint32
+	count        int
+}
+
+func (leaves *pageLeaves) getLeaf(index int) []byte {
+	return leaves.content[leaves.starts[index]:leaves.ends[index]]
+}
+
+func (leaves *pageLeaves) split(content []byte) error {
+	leaves.content, leaves.count = content, 0
+	for offset := 0; offset < len(content) || leaves.count == 0; leaves.count++ {
+		length, headerLength := binary.Uvarint(content[offset:])
+		if offset += headerLength; headerLength <= 0 || leaves.count == leavesPerPage || length == 0 || length > uint64(len(content)-offset) {
+			return errors.New("the page is malformed")
+		}
+		leaves.starts[leaves.count], offset = uint32(offset), offset+int(length)
+		leaves.ends[leaves.count] = uint32(offset)
+	}
+	return nil
+}
+
+func (leaves *pageLeaves) appendHashes(hashes []proof.Hash) []proof.Hash {
+	for index := range leaves.count {
+		hashes = append(hashes, merkle.HashLeaf(leaves.getLeaf(index)))
+	}
+	return hashes
+}
+
+func verifyPage(content []byte, expected proof.Hash) error {
+	var leaves pageLeaves
+	if err := leaves.split(content); err != nil {
+		return err
+	}
+	if actual := merkle.ComputeRoot(leaves.appendHashes(make([]proof.Hash, 0, leavesPerPage))); actual != expected {
+		return fmt.Errorf("expected page root %s, actual %s", expected, actual)
+	}
+	return nil
+}
