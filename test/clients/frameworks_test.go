@@ -18,6 +18,28 @@ func testDjango(t *testing.T, db *database) {
 	require.Contains(t, runCommand("makemigrations", "--check", "--dry-run"), "No changes detected")
 	require.Contains(t, runCommand("inspectdb", "shop_offer"), "price = models.DecimalField(max_digits=8, decimal_places=2)")
 	runCommand("test", "--keepdb", "shop")
+
+	// The same application passes its tests when its columns are confidential.
+	for _, statement := range []string{
+		"ALTER TABLE shop_supplier DROP COLUMN details",
+		"ALTER TABLE shop_supplier ADD details JSON NOT NULL, SET POLICY (INSERT BY OWNER, UPDATE BY OWNER, DELETE BY OWNER, SELECT (details) BY ('party1'))",
+		"ALTER TABLE shop_offer DROP COLUMN lead_time",
+		"ALTER TABLE shop_offer ADD lead_time BIGINT, SET POLICY (INSERT BY OWNER, UPDATE BY OWNER, DELETE BY OWNER, SELECT (lead_time) BY ('party1'))",
+	} {
+		_, err := db.Exec(statement)
+		require.NoError(t, err, statement)
+	}
+	runCommand("test", "--keepdb", "shop")
+}
+
+func testSQLAlchemy(t *testing.T, db *database) {
+	requirePythonModules(t, "sqlalchemy, MySQLdb")
+	_, err := db.Exec(`CREATE TABLE deals (id BIGINT AUTO_INCREMENT PRIMARY KEY, seller VARCHAR(64), price DECIMAL(8,2), terms JSON)
+		POLICY (INSERT BY ALL, UPDATE BY ALL, DELETE BY ALL, SELECT (price, terms) BY (seller), HIDE UNREADABLE ROWS)`)
+	require.NoError(t, err)
+	_, err = db.network.OpenDB("party2-replica1").Exec("INSERT INTO " + db.name + ".deals (seller, price) VALUES ('party2', 99)")
+	require.NoError(t, err)
+	db.runProgram("", python, "sqlalchemy_client.py")
 }
 
 // testGolangMigrate expects one of three concurrent runners to migrate in each direction.

@@ -68,7 +68,7 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&options.shape.BatchSize, "batch-size", 100, "generated transactions per batch")
 	flags.IntVar(&options.shape.SubmissionSize, "submission-size", 8, "generated transactions per signature")
 	flags.BoolVar(&options.hasConstraints, "constraints", false, "generate the ledger of vinterdb bench --constraints")
-	flags.BoolVar(&options.hasRules, "rules", false, "with --constraints: add the rules of vinterdb bench --rules")
+	flags.BoolVar(&options.hasRules, "rules", false, "with --constraints: add four rules across rows, like those of vinterdb bench --production")
 	flags.Uint64Var(&options.seed, "seed", 1, "seed of the generated ledger")
 	flags.StringVar(&options.ledgerDirectory, "ledger", "", "replay this ledger directory of a stopped node instead")
 	flags.StringVar(&options.genesisFile, "genesis", "", "genesis file of --ledger")

@@ -19,7 +19,7 @@ const contractQuantity = 1e9
 
 var askDeadline = time.Date(2100, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// rules are those of `vinterdb bench --rules`, except that the initial balances pass.
+// rules are those of `vinterdb bench --production`, except that the initial balances pass.
 var rules = map[table.ID]string{
 	Accounts:  "SUM(NEW.balance) = SUM(OLD.balance) OR COUNT(OLD.id) = 0",
 	Offers:    "LEDGER_TIME() < (SELECT deadline FROM asks WHERE id = NEW.ask_id)",

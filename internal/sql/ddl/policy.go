@@ -157,8 +157,8 @@ func (planner *planner) getNewDatabasePolicy() (definition *parse.Policy, err er
 		definition, err = parse.ParseDatabasePolicy(planner.DefaultDatabasePolicy)
 	}
 	if err == nil && !definition.IsPublic {
-		err = sqlerror.NewNotSupportedError("private databases: all parties and the log's operator can read every database, and nothing can be erased. " +
-			"To accept that, add POLICY (SELECT BY ALL) or SET default_database_policy = 'SELECT BY ALL'")
+		err = sqlerror.NewNotSupportedError("private databases: all parties and the log's operator can read every database, except a table's confidential columns, " +
+			"and nothing can be erased. To accept that, add POLICY (SELECT BY ALL) or SET default_database_policy = 'SELECT BY ALL'")
 	}
 	return definition, err
 }

@@ -78,13 +78,12 @@ func checkColumnList(schema *table.Schema) error {
 	return nil
 }
 
-// isSameValue compares an assigned value with the stored one. An unreadable value differs from all, and the write reports its error.
+// isSameValue compares an assigned value with the stored one.
 func (writer Writer) isSameValue(schema *table.Schema, ordinal int, stored, assigned table.Value) bool {
 	if !stored.IsSealed() {
 		return stored == assigned
 	}
-	opened, err := writer.Transaction.OpenValue(schema, ordinal, stored)
-	return err == nil && opened == assigned
+	return writer.Transaction.KeepsPayload(schema, ordinal, stored, assigned)
 }
 
 // setPayloadInputs replaces the new confidential values of an update, of which only the changed ones are plaintext, by what a policy compares.
