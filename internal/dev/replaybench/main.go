@@ -23,6 +23,7 @@ type options struct {
 	cacheMiB        int64
 	dataDirectory   string
 	buildsKeyIndex  bool
+	baseMiB         int
 	cpuProfile      string
 
 	readLatency, checkpointDelay time.Duration
@@ -56,6 +57,7 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&options.dataDirectory, "data-directory", "", "keep the generated ledger and its state in this directory, and continue from its content")
 	flags.Int64Var(&options.cacheMiB, "cache-mib", 1024, "size of the state's caches; 0 selects a node's default")
 	flags.BoolVar(&options.buildsKeyIndex, "key-index", false, "act as a verifier: also build the key index, and time proofs")
+	flags.IntVar(&options.baseMiB, "base-mib", 0, "generate a ledger with this base_mib, and build and read base runs as a verifier does")
 	flags.StringVar(&options.cpuProfile, "cpu-profile", "", "write a CPU profile of the last measurement to this file")
 	flags.DurationVar(&options.readLatency, "read-latency", 0, "delay each measured read of the state's files by this long")
 	flags.BoolVar(&options.hasColdRows, "cold-rows", false, "apply --read-latency only to the row versions that precede the warm-up")

@@ -34,11 +34,12 @@ const unlimitedHeight proof.Height = math.MaxInt64
 
 // partyNode has the stores and the loops of a replica node or, with a key index, of a verifier, but no network.
 type partyNode struct {
-	ledger   *ledger.Store
-	store    *state.Store
-	replayer *replay.Replayer
-	keyIndex *keyindex.Index
-	disk     slowDisk
+	ledger         *ledger.Store
+	store          *state.Store
+	replayer       *replay.Replayer
+	keyIndex       *keyindex.Index
+	disk           slowDisk
+	buildsBaseRuns bool
 
 	// examinedHeight is the newest header that countersignIntervals has finished with.
 	examinedHeight atomic.Uint64
@@ -84,10 +85,14 @@ func (node *partyNode) openStores(options *options, genesis *proof.Genesis) (err
 		return err
 	}
 	node.disk.latency = options.readLatency
-	node.store, err = state.Open(state.Options{
+	stateOptions := state.Options{
 		FS: node.disk.getFileSystem(), Directory: filepath.Join(options.dataDirectory, stateDirectoryName), CacheBytes: options.cacheMiB << 20,
 		BeforeSync: func(proof.Height) error { return node.ledger.Sync() },
-	})
+	}
+	if err := node.configureBaseRuns(options, &stateOptions); err != nil {
+		return err
+	}
+	node.store, err = state.Open(stateOptions)
 	if err != nil {
 		return err
 	}
@@ -123,6 +128,9 @@ func (node *partyNode) followLedger(ctx context.Context, lastHeight proof.Height
 	errCaughtUp := errors.New("caught up")
 	loops, ctx := errgroup.WithContext(ctx)
 	loops.Go(func() error { return node.replayLedger(ctx, lastHeight) })
+	if node.buildsBaseRuns {
+		loops.Go(func() error { return node.buildBaseRuns(ctx) })
+	}
 	if node.keyIndex != nil {
 		node.examinedHeight.Store(uint64(node.keyIndex.Height()))
 		loops.Go(func() error { return node.countersignIntervals(ctx) })
@@ -136,7 +144,7 @@ func (node *partyNode) followLedger(ctx context.Context, lastHeight proof.Height
 			return err
 		}
 		height := min(lastHeight, node.ledger.Height())
-		for node.store.Height() < height || node.keyIndex != nil && node.examinedHeight.Load() < uint64(height) {
+		for node.store.Height() < height || node.keyIndex != nil && node.examinedHeight.Load() < uint64(height) || node.hasPendingBaseRuns() {
 			if err := notify.Sleep(ctx, 10*time.Millisecond); err != nil {
 				return err
 			}

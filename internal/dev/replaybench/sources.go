@@ -58,6 +58,10 @@ func (run *benchmark) measureGenerated(ctx context.Context) (err error) {
 	if err == nil && run.options.hasRules {
 		err = run.generator.AddRules()
 	}
+	if err == nil && run.options.baseMiB > 0 {
+		run.generator.Genesis.Limits.BaseMiB = run.options.baseMiB
+		run.generator.Membership, err = proof.NewMembership(run.generator.Genesis)
+	}
 	if err != nil {
 		return err
 	}

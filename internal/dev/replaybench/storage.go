@@ -25,7 +25,10 @@ type storageReport struct {
 	LogBytesPerVersion      float64 `json:"log_bytes_per_version"`
 	IndexBytesPerVersion    float64 `json:"index_bytes_per_version"`
 	KeyIndexBytesPerVersion float64 `json:"key_index_bytes_per_version,omitzero"`
-	PointRead               latency `json:"point_read_us,omitzero"`
+	// ArchiveBytesPerVersion is that of the base runs, and BaseRunBytesPerVersion that of their local directories and filters.
+	ArchiveBytesPerVersion float64 `json:"archive_bytes_per_version,omitzero"`
+	BaseRunBytesPerVersion float64 `json:"base_run_bytes_per_version,omitzero"`
+	PointRead              latency `json:"point_read_us,omitzero"`
 	// A proof is built, encoded as JSON and verified, at the newest countersigned height.
 	RowProof     latency `json:"row_proof_us,omitzero"`
 	AbsenceProof latency `json:"absence_proof_us,omitzero"`
@@ -72,6 +75,7 @@ func (run *benchmark) measureStorage(ctx context.Context) (result storageReport,
 	}
 	result.LogBytesPerVersion, result.IndexBytesPerVersion = measureBytes(stateDirectoryName, "logs"), measureBytes(stateDirectoryName, "runs")
 	result.KeyIndexBytesPerVersion = measureBytes(keyIndexDirectoryName)
+	result.ArchiveBytesPerVersion, result.BaseRunBytesPerVersion = measureBytes(archiveDirectoryName), measureBytes(stateDirectoryName, "base-runs")
 	if run.generator == nil || run.options.readCount < 1 {
 		return result, err
 	}
