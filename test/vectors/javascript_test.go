@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -35,7 +36,8 @@ func getVectorPath(t *testing.T, name string) string {
 }
 
 func isSupportedVector(name string) bool {
-	return strings.HasPrefix(name, "receipt-") || strings.HasPrefix(name, "row-")
+	return strings.HasPrefix(name, "receipt-") || strings.HasPrefix(name, "row-") || strings.HasPrefix(name, "range-base-") ||
+		slices.Contains([]string{"range-absent", "range-other-block", "range-omitted-run"}, name)
 }
 
 func parseReport(t *testing.T, result clustertest.CommandResult) (parsed report) {
@@ -56,6 +58,7 @@ func requireEqualReports(t *testing.T, expected, actual report) {
 	delete(actual, "summary")
 	delete(expected, "schema")
 	delete(actual, "encoded_key")
+	delete(actual, "encoded_range")
 	delete(actual, "requested_time")
 	require.Equal(t, expected, actual)
 }
@@ -109,7 +112,7 @@ func TestUsageErrorsAreNotFailedChecks(t *testing.T) {
 		"ENOENT":                       {genesisPath, receiptPath, "--trusted-statement", ""},
 		"no such file":                 {genesisPath, getVectorPath(t, "absent")},
 		"genesis: unknown member":      {receiptPath, genesisPath},
-		"key_index":                    {genesisPath, getVectorPath(t, "valid/range-absent")},
+		"secondary index":              {genesisPath, getVectorPath(t, "valid/range-index")},
 		"'changes' is not supported":   {getVectorPath(t, "v2/genesis"), getVectorPath(t, "v2/valid/changes-schema")},
 		"'statement' is not supported": {genesisPath, getVectorPath(t, "valid/statement")},
 	} {

@@ -68,28 +68,28 @@ function openCell(networkId, cell, columns, disclosure) {
   return plaintext && decodePlaintext(plaintext, columns, cell.lastColumn);
 }
 
-/**
- * Adds the disclosed values to the `fields` of one row. Returns the text of each other confidential value by column ID,
- * and the number of payloads of each kind, which is undefined if the row has none.
- */
-export function openRow(networkId, schema, fields, disclosures) {
+/** Puts the disclosed values into `rows`, which are the fields of each row. Returns the texts of the other confidential values, by row. */
+export function openRows(networkId, schema, rows, disclosures) {
   disclosures.slice(1).forEach(({ position, index }, offset) => {
     const previous = disclosures[offset];
     check(previous.position < position || (previous.position === position && previous.index < index), 'the disclosures are repeated or out of order');
   });
-  const sealedTexts = new Map();
   const counts = { disclosed: 0, undisclosed: 0, invalid: 0 };
-  for (const rule of schema.confidentialRules.filter(({ cellColumnId }) => fields.get(cellColumnId))) {
-    const cell = decodeCell(fields.get(rule.cellColumnId));
-    const disclosure = disclosures.find(({ position, index }) => position === cell.position && index === cell.index);
-    const opened = disclosure && openCell(networkId, cell, schema.columns.filter(({ id }) => rule.columnIds.includes(id)), disclosure);
-    for (const id of rule.columnIds) {
-      if (opened) fields.set(id, opened.get(id));
-      else sealedTexts.set(id, `<confidential ${cell.position}.${cell.index}>`);
+  const sealedTextsByRow = rows.map((fields) => {
+    const sealedTexts = new Map();
+    for (const rule of schema.confidentialRules.filter(({ cellColumnId }) => fields.get(cellColumnId))) {
+      const cell = decodeCell(fields.get(rule.cellColumnId));
+      const disclosure = disclosures.find(({ position, index }) => position === cell.position && index === cell.index);
+      const opened = disclosure && openCell(networkId, cell, schema.columns.filter(({ id }) => rule.columnIds.includes(id)), disclosure);
+      for (const id of rule.columnIds) {
+        if (opened) fields.set(id, opened.get(id));
+        else sealedTexts.set(id, `<confidential ${cell.position}.${cell.index}>`);
+      }
+      if (disclosure) counts[opened ? 'disclosed' : 'invalid']++;
+      else counts.undisclosed++;
     }
-    if (disclosure) counts[opened ? 'disclosed' : 'invalid']++;
-    else counts.undisclosed++;
-  }
+    return sealedTexts;
+  });
   check(counts.disclosed + counts.invalid === disclosures.length, 'a disclosure belongs to no row of the document');
-  return { sealedTexts, payloadCounts: Object.values(counts).some((count) => count > 0) ? counts : undefined };
+  return { sealedTextsByRow, payloadCounts: Object.values(counts).some((count) => count > 0) ? counts : undefined };
 }

@@ -27,6 +27,7 @@ export const varint = defineScalar(
   (value) => encodeUvarint(value < 0n ? -2n * value - 1n : 2n * value),
 );
 export const bytes = defineScalar('lowercase hexadecimal', isHex, (value) => prefixLength(decodeHex(value)));
+export const bool = defineScalar('true or false', (value) => typeof value === 'boolean', (value) => Buffer.of(Number(value)));
 export const string = defineScalar(
   'a Unicode string',
   (value) => typeof value === 'string' && !/\p{Surrogate}/u.test(value),

@@ -3,7 +3,7 @@ import { decodeHex } from './encoding.mjs';
 import { check, checkEqual } from './errors.mjs';
 
 /** The first input byte of each use of SHA-256. */
-export const Domain = { leaf: 0, node: 1, genesis: 2, proposal: 4, membership: 6, stateDigest: 8 };
+export const Domain = { leaf: 0, node: 1, genesis: 2, proposal: 4, membership: 6, stateDigest: 8, keyIndex: 9, keyIndexWithBases: 13 };
 
 /** Returns the hexadecimal SHA-256 hash of the `domain` byte and the Buffers in `parts`. */
 export function computeHash(domain, ...parts) {

@@ -1,7 +1,8 @@
 import { createHash } from 'node:crypto';
-import { openRow } from './confidential.mjs';
+import { openRows } from './confidential.mjs';
 import { decodeHex, Reader, uvarint } from './encoding.mjs';
 import { check, checkEqual, checkExactlyOne, UnsupportedError } from './errors.mjs';
+import { validateBound, verifyCandidateKeys } from './key-index.mjs';
 import { verifyHeader, verifyResult, verifyStatement } from './ledger.mjs';
 import { computeHash, computeInclusionRoot, computeRangeRoot, Domain, hashLeaf } from './merkle.mjs';
 import { RowsDocument, TableSummary } from './structures.mjs';
@@ -45,13 +46,14 @@ function hashVersion(encoded, version) {
   return hashLeaf(...[0, ...ends].map((end, index) => encoded.subarray(end, starts[index])));
 }
 
-/** Returns the TableSummary of `tableId`. A table with a provable row is never absent, so absence is an error. */
+/** Returns the TableSummary of `tableId`. A table without versions is absent, and has a count of 0. */
 function verifyTableLookup(state, tableId, { first_index: firstIndex, leaves = [], path }) {
   const leafHashes = leaves.map((summary) => hashLeaf(TableSummary.encode(summary)));
   checkEqual('table root', state.table_root, computeRangeRoot(leafHashes, firstIndex, state.table_count, path));
   const summary = leaves.find(({ table }) => table === tableId);
-  check(summary, `the lookup does not contain table=${tableId}`);
-  return summary;
+  const isEnclosed = (firstIndex === 0n || leaves[0].table < tableId) && (firstIndex + BigInt(leaves.length) === state.table_count || leaves.at(-1).table > tableId);
+  check(summary || isEnclosed, `the lookup neither contains nor encloses table=${tableId}`);
+  return summary ?? { table: tableId, version_count: 0n };
 }
 
 function verifyVersion(summary, { index, encoded, path }) {
@@ -92,9 +94,27 @@ function verifyTime(logTree, header, { timestamp, next_batch: nextBatch }) {
   );
 }
 
-/** Verifies a document of type `rows` that proves one row or its deletion, and returns what it proves. */
+/** Returns the keys that need a row proof: the only one of the range, or the candidates that had a version at the document's height. */
+function verifyKeys({ height, statement, range, key_index: keyIndex, later_rows: laterRows = [] }, schema, summary) {
+  let keys = [range.from];
+  if (keyIndex) {
+    if (range.index !== 0n) throw new UnsupportedError('a range of a secondary index is not supported');
+    for (const bound of [range.from, range.to]) validateBound(schema, bound);
+    keys = verifyCandidateKeys(statement.key_index_root, keyIndex, schema.tableId, range, height);
+  } else {
+    checkEqual('range.index', 0n, range.index);
+    checkEqual('range.to', range.from, range.to);
+  }
+  const remaining = new Set(keys);
+  for (const version of laterRows.map((versionProof) => verifyVersion(summary, versionProof))) {
+    check(version.previous === undefined && version.height > height, `the later row ${version.key} had a version at height=${height}`);
+    check(remaining.delete(version.key), `the later row ${version.key} is repeated or no candidate`);
+  }
+  return [...remaining];
+}
+
+/** Verifies a document of type `rows` for a key or range of the primary index, and returns what it proves. */
 export function verifyRowProof(trust, document) {
-  if ('key_index' in document) throw new UnsupportedError('proofs with key_index (absence, ranges) are not supported');
   RowsDocument.validate(document, '$');
   const { height, statement, batch, time, state, range, rows = [], disclosures = [] } = document;
 
@@ -112,13 +132,15 @@ export function verifyRowProof(trust, document) {
   check(catalogRow, `the schema is a tombstone at height=${height}`);
   const schema = decodeSchema(decodeFields(catalogRow).get(SCHEMA_COLUMN_ID));
 
-  checkEqual('range.index', 0n, range.index);
-  checkEqual('range.to', range.from, range.to);
-  checkEqual('row proof count', 1, rows.length);
-  const version = verifyNewestVersion(verifyTableLookup(state, schema.tableId, document.table), height, rows[0]);
-  checkEqual('row key', range.from, version.key);
-  const [columns, fields] = [listReportedColumns(schema), decodeFields(version.row ?? Buffer.of())];
-  const { sealedTexts, payloadCounts } = openRow(document.network_id, schema, fields, disclosures);
+  const summary = verifyTableLookup(state, schema.tableId, document.table);
+  const keys = verifyKeys(document, schema, summary);
+  checkEqual('row proof count', keys.length, rows.length);
+  const versions = rows.map((rowProof) => verifyNewestVersion(summary, height, rowProof));
+  versions.forEach((version, index) => checkEqual('row key', keys[index], version.key));
+  const [columns, encodedRows] = [listReportedColumns(schema), versions.map(({ row }) => row).filter(Boolean)];
+  const fieldsByRow = encodedRows.map(decodeFields);
+  const { sealedTextsByRow, payloadCounts } = openRows(document.network_id, schema, fieldsByRow, disclosures);
+  const importedRows = encodedRows.flatMap((row, index) => (isImportedRow(row) ? [index] : []));
 
   return {
     height,
@@ -126,11 +148,11 @@ export function verifyRowProof(trust, document) {
     ...(time && { requested_time: formatLedgerTime(time.timestamp) }),
     countersigned_height: statement.last_height,
     table: formatQualifiedName(schema),
-    encoded_key: version.key,
+    ...(document.key_index ? { encoded_range: { from: range.from, to: range.to } } : { encoded_key: range.from }),
     columns: columns.map(({ name }) => name),
-    rows: version.row ? [formatRow(columns, fields, sealedTexts)] : [],
-    row_count: version.row ? 1 : 0,
-    ...(version.row && isImportedRow(version.row) && { imported_row_count: 1, imported_rows: [0] }),
+    rows: fieldsByRow.map((fields, index) => formatRow(columns, fields, sealedTextsByRow[index])),
+    row_count: encodedRows.length,
+    ...(importedRows.length > 0 && { imported_row_count: importedRows.length, imported_rows: importedRows }),
     ...(payloadCounts && { payloads: payloadCounts }),
   };
 }

@@ -1,6 +1,6 @@
 // The structures of docs/reference/formats.md and the documents of docs/reference/proof-formats.md.
 import {
-  bytes, concatenate, defineFixedBytes, defineList, defineOptional, defineStructure, defineUnion, string, uvarint, varint,
+  bool, bytes, concatenate, defineFixedBytes, defineList, defineOptional, defineStructure, defineUnion, string, uvarint, varint,
 } from './encoding.mjs';
 
 const defineOptionalList = (elementType) => defineOptional(defineList(elementType), []);
@@ -107,6 +107,24 @@ const RowProof = defineStructure({
   live: defineOptional(defineStructure({ leaf: defineFixedBytes(256), path })),
 });
 
+export const Run = defineStructure({ first_height: uvarint, last_height: uvarint, section_count: uvarint, section_root: hash });
+export const Section = defineStructure({ table: uvarint, index: uvarint, completes_index: bool, block_count: uvarint, block_root: hash });
+export const BaseRun = defineStructure({ first_base: uvarint, last_base: uvarint, last_height: uvarint, section_count: uvarint, section_root: hash });
+export const BaseSection = defineStructure({
+  table: uvarint, index: uvarint, kind: uvarint, leaf_count: uvarint, leaf_root: hash, directory_length: uvarint, directory_hash: hash,
+});
+const BlockRange = defineStructure({ first_block: defineOptional(uvarint), blocks: defineOptionalList(bytes), block_path: path });
+const KeyRangeProof = defineStructure({
+  base_runs: defineOptionalList(BaseRun),
+  runs: defineList(Run),
+  base_run_proofs: defineOptionalList(defineStructure({
+    first_section: uvarint, sections: defineOptionalList(BaseSection), section_path: path, ranges: defineOptionalList(BlockRange),
+  })),
+  run_proofs: defineList(defineStructure({
+    section: defineStructure({ first_index: uvarint, leaves: defineOptionalList(Section), path }), ...BlockRange.fields,
+  })),
+});
+
 export const RowsDocument = defineStructure({
   ...documentFields,
   height: uvarint,
@@ -120,6 +138,8 @@ export const RowsDocument = defineStructure({
   schema: RowProof,
   range: defineStructure({ index: uvarint, from: bytes, to: bytes }),
   table: TableLookup,
+  key_index: defineOptional(KeyRangeProof),
   rows: defineOptionalList(RowProof),
+  later_rows: defineOptionalList(VersionProof),
   disclosures: defineOptionalList(defineStructure({ position: uvarint, index: uvarint, payload_key: bytes, payload: bytes })),
 });

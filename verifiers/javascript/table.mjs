@@ -72,9 +72,8 @@ function readConfidentialRule(reader) {
   return { cellColumnId, columnIds };
 }
 
-/** Reads a schema from its primary key on. Only its confidential rules affect the content of a row. */
+/** Reads a schema from its indexes on. Only its confidential rules affect the content of a row. */
 function readConfidentialRules(reader) {
-  readValues(reader, 'U');
   reader.readList(() => readValues(reader, 'usUUbs')); // Indexes.
   reader.readList(() => readValues(reader, 'sssb')); // Checks.
   reader.readList(skipForeignKey);
@@ -102,6 +101,7 @@ export function decodeSchema(encoded) {
     lastColumnId: reader.readUvarint(),
     lastIndexId: reader.readUvarint(),
     columns: reader.readList(readColumn),
+    primaryKey: reader.readList(() => reader.readUvarint()),
     confidentialRules: readConfidentialRules(reader),
   };
 }

@@ -196,6 +196,7 @@ func TestGenerateVectors(t *testing.T) {
 	})
 	writer.addKeyChanges(writer.addReceipts())
 	writer.writeIndented("genesis.json", writer.Genesis)
+	writer.addBaseRuns()
 	writer.addSchemaChanges()
 	writer.writeIndented("expected.json", writer)
 	writer.updateReleasedReports(t, version1VectorDirectory)
