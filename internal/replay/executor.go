@@ -33,6 +33,8 @@ type executor struct {
 	budgets map[proof.PartyID]catalog.WorkBudget
 	// cannotScan is set for one of several executors that share a writer.
 	cannotScan bool
+	// isPredicting is set for a speculative executor that stages a whole transaction.
+	isPredicting bool
 
 	// The current batch.
 	reader     rowReader

@@ -104,7 +104,7 @@ func (executor *executor) isSpeculative() bool { return executor.writer == nil }
 // endsChecks reports whether err must end a transaction's checks. A speculative executor continues after a violation, because it lacks
 // the transaction's other writes and those of the waiting batches.
 func (executor *executor) endsChecks(err error) bool {
-	return err != nil && (!executor.isSpeculative() || asAbort(err) == nil || executor.meter.isExhausted())
+	return err != nil && (!executor.isSpeculative() || executor.isPredicting || asAbort(err) == nil || executor.meter.isExhausted())
 }
 
 // runTask stages a task on the newest snapshot, discards it, and returns the work that it used.

@@ -104,7 +104,7 @@ func (transaction *Transaction) writeCell(write *bufferedWrite, change *policy.R
 		cell.PayloadReference = table.PayloadReference{PayloadID: table.PayloadID{Index: uint32(len(transaction.payloads))}}
 		transaction.payloads, write.payloadBytes, keptKey = append(transaction.payloads, own), write.payloadBytes+own.countBytes(), &own.Key
 	}
-	cell.WrappedKey = set.WrapKey(*keptKey)
+	cell.WrappedKey, transaction.sharesKeys = set.WrapKey(*keptKey), transaction.sharesKeys || set.IsShared
 	const typicalCellBytes = 48
 	change.NewValues[change.Schema.GetOrdinal(change.Rule.CellColumn)] = table.NewBytes(cell.AppendEncoding(make([]byte, 0, typicalCellBytes)))
 	return nil

@@ -76,6 +76,8 @@ type Transaction struct {
 
 	keyring  *keyring.Keyring
 	payloads []ownPayload
+	// sharesKeys says that a write has wrapped a key for another party.
+	sharesKeys bool
 
 	// workspace is nil for a read-only transaction, and after ReleaseMemory.
 	*workspace

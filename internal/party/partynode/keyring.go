@@ -13,6 +13,9 @@ import (
 func (partyNode *Node) NewKeyring(secret keyring.Secret, commitCommand func(context.Context, txbody.Command) (uint64, error)) *keyring.Keyring {
 	return keyring.New(keyring.Config{
 		Party: partyNode.runtime.Self.Party, Secret: secret, Store: partyNode.State, Payloads: partyNode.Payloads, CommitCommand: commitCommand,
+		Now: func() proof.Timestamp {
+			return max(proof.NewTimestamp(partyNode.runtime.Now()), partyNode.Ledger.LastHeader().Timestamp)
+		},
 		GetMembership: func() *proof.Membership { return partyNode.Ledger.Membership().At(partyNode.State.Height() + 1) },
 	})
 }

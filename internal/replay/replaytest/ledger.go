@@ -98,6 +98,13 @@ func (ledger *Ledger) Restart() {
 	ledger.openStore()
 }
 
+// GetNow returns Now. It is safe for concurrent use with Commit.
+func (ledger *Ledger) GetNow() proof.Timestamp {
+	ledger.mutex.Lock()
+	defer ledger.mutex.Unlock()
+	return ledger.Now
+}
+
 // LastPosition returns the position of the newest transaction.
 func (ledger *Ledger) LastPosition() proof.Position { return ledger.lastHeader.NextPosition() - 1 }
 

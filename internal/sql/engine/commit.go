@@ -61,6 +61,9 @@ func (session *Session) commitTransaction() error {
 	}
 	request.User, request.IdempotencyKey, request.NeedsReceipt = session.userName, session.idempotency.key, session.ReturnsReceipts
 	request.IsRetry, request.Expiry = session.recording.isRetrying, session.expiry
+	if err := session.withholdRevealingAbort(&request); err != nil {
+		return err
+	}
 	// Another attempt under the key may be pending at any node of the party, and would turn the abort into a repetition.
 	if request.IdempotencyKey == "" {
 		if conflict, isLost := transaction.FindAppliedConflict(); isLost {

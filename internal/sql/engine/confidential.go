@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -52,6 +53,15 @@ func (session *Session) getPublicVariable(name string) (userVariable, error) {
 		return userVariable{}, bind.NewDisclosureError("passed to PREPARE or EXECUTE")
 	}
 	return stored, nil
+}
+
+// withholdRevealingAbort returns the error of a commit that would abort and still give confidential values to their new readers.
+func (session *Session) withholdRevealingAbort(request *txn.CommitRequest) error {
+	outcome, err := session.transaction.FindRevealingAbort(request)
+	if outcome == nil || err != nil {
+		return err
+	}
+	return session.explainAbort(txn.CommitResult{Outcome: *outcome}, request.Body)
 }
 
 func newForeignViewError(view *catalog.View) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -30,6 +31,8 @@ type Config struct {
 	Payloads payload.Reader
 	// GetMembership returns the membership in force after the newest height of Store.
 	GetMembership func() *proof.Membership
+	// Now estimates the timestamp of the next batch.
+	Now func() proof.Timestamp
 	// CommitCommand commits a transaction with one command, and returns its affected-row count once Store has applied it. An abort
 	// is an error. It is nil for a node that only reads.
 	CommitCommand func(context.Context, txbody.Command) (uint64, error)
@@ -52,6 +55,12 @@ func New(config Config) *Keyring {
 		config: config, networkID: config.GetMembership().NetworkID,
 		ownSets: ownSetIndex{ids: map[string]proof.Position{}, creations: map[string]chan struct{}{}},
 	}
+}
+
+// PredictAbort is replay.PredictAbort for a transaction of the party.
+func (keyring *Keyring) PredictAbort(ctx context.Context, body []byte, attachments []proof.Attachment) (*proof.Outcome, error) {
+	config := &keyring.config
+	return replay.PredictAbort(ctx, config.Store, config.GetMembership(), config.Now(), &proof.Transaction{Party: config.Party, Body: body, Attachments: attachments})
 }
 
 // knownSet is a reader set from this party's point of view.

@@ -31,6 +31,8 @@ type ownSetIndex struct {
 // SetKey wraps payload keys for one reader set.
 type SetKey struct {
 	ID proof.Position
+	// IsShared says that another party can unwrap them.
+	IsShared bool
 	*confidential.SetKey
 }
 
@@ -38,7 +40,7 @@ type SetKey struct {
 // cell that the write replaces, or 0. The error can be a *ReaderError or ErrWriterNotReader.
 func (keyring *Keyring) ChooseSet(ctx context.Context, change *policy.ReaderChange, oldSet proof.Position) (SetKey, error) {
 	if change.Rule.IsPublic {
-		return SetKey{0, confidential.PublicSetKey}, nil
+		return SetKey{0, true, confidential.PublicSetKey}, nil
 	}
 	var readerBuffer [8]policy.Reader
 	readers, err := keyring.ListReaders(ctx, readerBuffer[:0], change, oldSet)
@@ -68,7 +70,7 @@ func (keyring *Keyring) ChooseSet(ctx context.Context, change *policy.ReaderChan
 	if key == nil && err == nil {
 		err = &UnreadableError{Reason: Invalid, Author: keyring.config.Party}
 	}
-	return SetKey{id, key}, err
+	return SetKey{id, len(members) > 1, key}, err
 }
 
 // ListReaders is policy.ReaderChange.ListReaders on the newest state. Arguments and errors are as for ChooseSet.

@@ -26,7 +26,7 @@ func GetSecret(party proof.PartyID) []byte {
 // New returns the keyring of a node that has just started.
 func New(ledger *replaytest.Ledger, payloads payload.Reader, party proof.PartyID, secret []byte) *keyring.Keyring {
 	return keyring.New(keyring.Config{
-		Party: party, Secret: requestrecord.NewCipher(party, secret), Store: ledger.Store, Payloads: payloads,
+		Party: party, Secret: requestrecord.NewCipher(party, secret), Store: ledger.Store, Payloads: payloads, Now: ledger.GetNow,
 		GetMembership: func() *proof.Membership { return ledger.History.Latest() },
 		CommitCommand: func(_ context.Context, command txbody.Command) (uint64, error) {
 			outcome := ledger.Commit(party, &txbody.Body{Commands: []txbody.Command{command}})

@@ -1,0 +1,49 @@
+package replay
+
+import (
+	"context"
+	"errors"
+
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// PredictAbort returns the outcome of transaction if its writes would abort in the next batch, whose time is now, or nil.
+// It changes nothing and is safe for concurrent use. It does not find a conflict that is the only reason for an abort.
+func PredictAbort(ctx context.Context, store *state.Store, membership *proof.Membership, now proof.Timestamp, transaction *proof.Transaction) (*proof.Outcome, error) {
+	body, err := txbody.Decode(transaction.Body)
+	party, isMember := membership.FindParty(transaction.Party)
+	if err != nil || !isMember {
+		return nil, err
+	}
+	snapshot := store.Snapshot().WithContext(ctx)
+	for index := range body.Tables {
+		if access := &body.Tables[index]; len(access.Writes) > 0 && hasSchemaChanged(snapshot.Catalog().GetTable(access.ID), access, body.SnapshotHeight) {
+			return &newAbort(proof.OutcomeSchemaChanged, "").withTable(access.ID).outcome, nil
+		}
+	}
+	executor := speculativeExecutorPool.Get().(*executor)
+	defer speculativeExecutorPool.Put(executor)
+	header := proof.Header{FormatVersion: membership.FormatVersion, Height: snapshot.Height() + 1, Timestamp: now}
+	executor.store, executor.isPredicting = store, true
+	executor.beginReading(state.SpeculativeReader{Snapshot: snapshot}, snapshot.Catalog(), &Prepared{Batch: &proof.Batch{Header: header}, membership: membership})
+	const unusedPosition = 1 << 62
+	executor.beginChanges(unusedPosition)
+	maxWork := computeAllowance(len(transaction.Body)) + uint64(membership.Limits.MaxTransactionWorkBytes)
+	executor.party, executor.meter = &party, workMeter{allowance: maxWork, limit: maxWork, hasFullBudget: true}
+	executor.cells.beginTransaction(transaction)
+	_, err = executor.stageWrites(&body, nil)
+	executor.discardChanges()
+	executor.isPredicting = false
+	abort, isAbort := errors.AsType[*abortError](err)
+	if !isAbort {
+		return nil, err
+	}
+	// Replay would report a stale read first, and a retry may then succeed.
+	if isCurrent, err := CanAdvanceSnapshot(ctx, store, &body, snapshot); err != nil || !isCurrent {
+		return &proof.Outcome{Code: proof.OutcomeConflict}, err
+	}
+	abort.outcome.WinningPosition %= unusedPosition
+	return &abort.outcome, nil
+}

@@ -1,0 +1,58 @@
+package sql_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// countWritingTransactions includes the aborted ones.
+func countWritingTransactions(t *testing.T, node *sqltest.Node, tableName string) (count int) {
+	id := node.Store().Snapshot().Catalog().FindSchema("trade", tableName).ID
+	for height := proof.Height(1); height <= node.Ledger().Height(); height++ {
+		batch, err := node.Ledger().ReadBatch(height)
+		require.NoError(t, err)
+		for _, submission := range batch.Submissions {
+			body, err := txbody.Decode(submission.Transactions[0].Body)
+			require.NoError(t, err)
+			for _, access := range body.Tables {
+				if access.ID == id && len(access.Writes) > 0 {
+					count++
+				}
+			}
+		}
+	}
+	return count
+}
+
+func TestViolationOfARuleGivesNoKeyToTheNewReader(t *testing.T) {
+	network := sqltest.NewNetwork(t, nil)
+	connections, observer := connectNetwork(network), network.StartNode(3, nil)
+	connections[2].SetMaxOpenConns(1)
+	connections.runStatements(t, []partyStatement{
+		{1, "CREATE TABLE tenders (id INT PRIMARY KEY, closes_at DATETIME)", succeeds},
+		{1, "INSERT INTO tenders VALUES (7, '2100-01-01')", succeeds},
+		{1, `CREATE TABLE bids (id INT PRIMARY KEY, bidder VARCHAR(64), buyer VARCHAR(64), price INT) POLICY (INSERT BY ALL, UPDATE BY ALL,
+			SELECT (price) BY (bidder, buyer), INSERT CHECK (EXISTS (SELECT 1 FROM tenders WHERE id = NEW.id)),
+			UPDATE CHECK (LEDGER_TIME() >= (SELECT closes_at FROM tenders WHERE id = NEW.id)))`, succeeds},
+		{2, "INSERT INTO bids VALUES (7, 'party2', NULL, 4150)", succeeds},
+		{2, "UPDATE bids SET buyer = 'party1'", isDenied},
+		{2, "INSERT INTO bids VALUES (8, 'party2', 'party1', 4150)", isDenied},
+		{2, "SET idempotency_key = 'early'", succeeds},
+		{2, "BEGIN", succeeds},
+		{2, "UPDATE bids SET buyer = 'party1'", succeeds},
+		{2, "COMMIT", isDenied},
+		{1, "SELECT price FROM bids", sqlerror.CodeUnreadableValue},
+	})
+	require.Equal(t, 1, countWritingTransactions(t, observer, "bids"))
+	connections.runStatements(t, []partyStatement{
+		{1, "UPDATE tenders SET closes_at = '2020-01-01'", succeeds},
+		{2, "UPDATE bids SET buyer = 'party1'", succeeds},
+	})
+	require.Equal(t, "4150", sqltest.QueryText(t, connections[1], "SELECT price FROM bids"))
+}
