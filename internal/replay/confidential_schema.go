@@ -68,7 +68,7 @@ func (executor *executor) extendNameHistory(schema *table.Schema, predecessor ta
 		return nil, err
 	}
 	holder := executor.committedCatalog.FindSchema(schema.Database, schema.Name)
-	if !history.IsShared && (holder == nil || holder.ID != schema.ID && holder.ID != predecessor) {
+	if history.EndsBefore(schema) && (holder == nil || holder.ID != schema.ID && holder.ID != predecessor) {
 		history = policy.NameHistory{}
 	}
 	needsColumnList, revealing := history.AddSchema(schema)
@@ -100,7 +100,7 @@ func (executor *executor) checkViewName(database, name string) error {
 		return nil
 	}
 	history, err := catalog.ReadNameHistory(executor.getData, database, name)
-	if err == nil && history.IsShared {
+	if err == nil && len(history.Columns) > 0 && history.SoleWriter != executor.party.ID {
 		return newSchemaAbort("a view cannot have the name of a table that had confidential columns")
 	}
 	return err

@@ -275,7 +275,7 @@ func (transaction *Transaction) finishWrite(write *bufferedWrite, values []table
 	if size+transaction.reservedBytes > transaction.GetFreeBytes() {
 		return fmt.Errorf("%w: more than %d bytes", ErrTransactionTooLarge, limits.MaxTransactionBytes)
 	}
-	if err := transaction.reserveWriteMemory(len(write.data)); err != nil {
+	if err := transaction.reserveWriteMemory(write.countHeldBytes()); err != nil {
 		return err
 	}
 	accessed := write.table
@@ -291,7 +291,7 @@ func (transaction *Transaction) finishWrite(write *bufferedWrite, values []table
 	write.sequence, write.row.lastWrite = len(transaction.writes), write
 	transaction.writes, accessed.writes = append(transaction.writes, write), append(accessed.writes, write)
 	transaction.writeBytes += size
-	transaction.rowBytes += len(write.data)
+	transaction.rowBytes += write.countHeldBytes()
 	return nil
 }
 
@@ -302,6 +302,9 @@ func (transaction *Transaction) ReserveBytes(size int) { transaction.reservedByt
 func (transaction *Transaction) GetFreeBytes() int {
 	return transaction.options.Limits.MaxTransactionBytes - transaction.writeBytes
 }
+
+// countHeldBytes includes the plaintext and the ciphertext of each payload.
+func (write *bufferedWrite) countHeldBytes() int { return len(write.data) + 2*write.payloadBytes }
 
 func (write *bufferedWrite) estimateSize() int {
 	size := operationOverhead + len(write.Row) + len(write.Condition) + write.payloadBytes
@@ -394,7 +397,7 @@ func (transaction *Transaction) removeLastWrite() *bufferedWrite {
 	accessed := write.table
 	transaction.writes, accessed.writes = removeLast(transaction.writes), removeLast(accessed.writes)
 	transaction.writeBytes -= write.estimateSize()
-	transaction.rowBytes -= len(write.data)
+	transaction.rowBytes -= write.countHeldBytes()
 	write.row.lastWrite = write.previous
 	for _, index := range accessed.indexes {
 		index.truncateWrites(len(accessed.writes))

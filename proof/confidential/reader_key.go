@@ -1,6 +1,7 @@
 package confidential
 
 import (
+	"crypto/hkdf"
 	"crypto/hpke"
 	"crypto/rand"
 	"crypto/sha256"
@@ -56,6 +57,15 @@ func NewSetContext(networkID [sha256.Size]byte, creator table.PartyID, members [
 		info = canon.AppendUvarint(canon.AppendUvarint(info, member.Party), member.KeyNumber)
 	}
 	return info
+}
+
+// DeriveSetKey returns the key that an honest creator gives the set. Only the holder of its private key can compute it.
+func (context SetContext) DeriveSetKey(creatorKey PrivateKey) [SetKeyLength]byte {
+	setKey, err := hkdf.Key(sha256.New, creatorKey[:], nil, string(context), SetKeyLength)
+	if err != nil {
+		panic(err) // The lengths are valid.
+	}
+	return [SetKeyLength]byte(setKey)
 }
 
 // WrapSetKey returns SetMember.WrappedKey.

@@ -3,6 +3,7 @@ package confidential
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/subtle"
 	"encoding/binary"
 	"sync"
 
@@ -22,6 +23,12 @@ var PublicSetKey = NewSetKey([SetKeyLength]byte{})
 func NewSetKey(key [SetKeyLength]byte) *SetKey {
 	block, _ := aes.NewCipher(key[:]) // The length is valid.
 	return &SetKey{block}
+}
+
+// Equal reports whether both wrap under the same key.
+func (setKey *SetKey) Equal(other *SetKey) bool {
+	expected, actual := setKey.WrapKey(PayloadKey{}), other.WrapKey(PayloadKey{})
+	return subtle.ConstantTimeCompare(expected[:], actual[:]) == 1
 }
 
 // A wrapped key consists of three words of 64 bits: the integrity check, and the two halves of the key.

@@ -94,6 +94,12 @@ func (schema *Schema) GetConfidentialColumns() ColumnSet { return schema.confide
 
 // GetConfidentialRule returns the rule that lists the column, or nil for a public column. It also works before Finalize.
 func (schema *Schema) GetConfidentialRule(id ColumnID) *ConfidentialRule {
+	if int(id) < len(schema.ruleNumberByID) {
+		if number := schema.ruleNumberByID[id]; number > 0 {
+			return &schema.Policy.ConfidentialRules[number-1]
+		}
+		return nil
+	}
 	for index := range schema.Policy.ConfidentialRules {
 		if rule := &schema.Policy.ConfidentialRules[index]; slices.Contains(rule.Columns, id) {
 			return rule

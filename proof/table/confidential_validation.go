@@ -5,7 +5,7 @@ import "slices"
 // finalizeConfidentialRules validates the rules, and takes their columns out of the row encoding.
 func (schema *Schema) finalizeConfidentialRules() error {
 	policy := &schema.Policy
-	schema.confidentialColumns = 0
+	schema.confidentialColumns, schema.ruleNumberByID = 0, nil
 	switch count := len(policy.ConfidentialRules); {
 	case count == 0 && policy.HidesUnreadableRows:
 		return newSchemaError("HIDE UNREADABLE ROWS needs a confidential column")
@@ -16,14 +16,18 @@ func (schema *Schema) finalizeConfidentialRules() error {
 	case schema.HasHiddenPrimaryKey():
 		return newSchemaError("a table with confidential columns must declare a primary key")
 	}
-	isPrivate := make([]bool, len(schema.Columns))
+	isPrivate, ruleNumberByID := make([]bool, len(schema.Columns)), make([]uint8, len(schema.ordinalByID))
 	for index := range policy.ConfidentialRules {
 		rule := &policy.ConfidentialRules[index]
 		if err := schema.validateRuleColumns(rule, isPrivate); err != nil {
 			return err
 		}
 		schema.confidentialColumns |= NewColumnSet(rule.Columns...)
+		for _, id := range rule.Columns {
+			ruleNumberByID[id] = uint8(index + 1)
+		}
 	}
+	schema.ruleNumberByID = ruleNumberByID
 	for index := range policy.ConfidentialRules {
 		if err := schema.validateRuleParties(&policy.ConfidentialRules[index]); err != nil {
 			return err

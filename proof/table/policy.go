@@ -267,12 +267,12 @@ func (schema *Schema) finalizePolicy() error {
 			return newSchemaError("owner column %q must be CHAR or VARCHAR and NOT NULL", column.Name)
 		}
 	}
+	if err := schema.finalizeConfidentialRules(); err != nil {
+		return err
+	}
 	schema.policyInputs, schema.hasPolicySections = nil, policy.countSections() > 0
 	if policy.HasChecks() {
 		schema.policyInputs = schema.BuildPolicyInputs()
 	}
-	if err := schema.validatePolicySections(); err != nil {
-		return err
-	}
-	return schema.finalizeConfidentialRules()
+	return schema.validatePolicySections()
 }

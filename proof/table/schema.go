@@ -133,6 +133,8 @@ type Schema struct {
 	policyInputs        *Schema
 	hasPolicySections   bool
 	confidentialColumns ColumnSet
+	// ruleNumberByID maps a column ID to 1 plus the index of its ConfidentialRule, or to 0. It is nil without rules.
+	ruleNumberByID []uint8
 }
 
 // HiddenKeyLength is the length in bytes of a hidden primary key.
@@ -272,6 +274,7 @@ func FoldName(name string) string {
 // Clone returns a deep copy that may be modified and must be finalized before use.
 func (schema *Schema) Clone() *Schema {
 	clone := *schema
+	clone.ruleNumberByID = nil
 	clone.Columns = slices.Clone(schema.Columns)
 	for ordinal := range clone.Columns {
 		columnType := &clone.Columns[ordinal].Type

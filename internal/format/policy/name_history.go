@@ -10,8 +10,8 @@ import (
 // NameHistory is what the applications that use one table name may rely on. An application names columns or counts on their
 // order, and knows nothing of policies. So no later schema with that name may send its values to more readers.
 type NameHistory struct {
-	// IsShared says that a party other than the owner could write. Otherwise the history ends with its table.
-	IsShared bool
+	// SoleWriter is the owner if no other party could ever write, and otherwise 0.
+	SoleWriter table.PartyID
 	// Columns are the confidential and reader columns that the name has had, each as it was first declared.
 	Columns []NamedColumn
 }
@@ -60,6 +60,12 @@ func (column *NamedColumn) reveals(earlier *NamedColumn) bool {
 			!table.RestrictTo(earlier.ReaderParties...).Includes(table.RestrictTo(column.ReaderParties...)))
 }
 
+// EndsBefore reports whether the only party that relied on the history has itself given the name to schema, which is another table.
+func (history *NameHistory) EndsBefore(schema *table.Schema) bool {
+	isNew := schema.Version == 0
+	return history.SoleWriter == schema.Owner && (isNew || !schema.Policy.BindsOwner && !schema.Policy.IsAlteredByVote())
+}
+
 // AddSchema records a finalized schema that takes or keeps the name, and returns the value of its Policy.NeedsColumnList.
 // If revealing is not nil, the schema is not allowed, and the history must be discarded.
 func (history *NameHistory) AddSchema(schema *table.Schema) (needsColumnList bool, revealing *table.Column) {
@@ -91,7 +97,12 @@ func (history *NameHistory) AddSchema(schema *table.Schema) (needsColumnList boo
 			history.Columns = append(history.Columns, described)
 		}
 	}
-	history.IsShared = history.IsShared || len(history.Columns) > 0 && schema.AllowsOtherWriters()
+	if len(indexes) == 0 {
+		history.SoleWriter = schema.Owner
+	}
+	if schema.Owner != history.SoleWriter || schema.AllowsOtherWriters() {
+		history.SoleWriter = 0
+	}
 	return unmovedCount < len(indexes), nil
 }
 
@@ -101,7 +112,7 @@ func isReaderColumn(schema *table.Schema, id table.ColumnID) bool {
 
 // AppendEncoding appends the canonical encoding.
 func (history *NameHistory) AppendEncoding(buffer []byte) []byte {
-	buffer = canon.AppendCount(canon.AppendBool(buffer, history.IsShared), len(history.Columns))
+	buffer = canon.AppendCount(canon.AppendUvarint(buffer, history.SoleWriter), len(history.Columns))
 	for _, column := range history.Columns {
 		buffer = append(canon.AppendUvarint(canon.AppendString(buffer, column.FoldedName), column.Position), byte(column.Secrecy))
 		buffer = canon.AppendCount(buffer, len(column.ReaderColumns))
@@ -118,7 +129,7 @@ func (history *NameHistory) AppendEncoding(buffer []byte) []byte {
 
 // ReadNameHistory is the inverse of NameHistory.AppendEncoding.
 func ReadNameHistory(reader *canon.Reader) NameHistory {
-	history := NameHistory{IsShared: reader.ReadBool()}
+	history := NameHistory{SoleWriter: table.PartyID(reader.ReadUvarint32())}
 	for range reader.ReadCount(1) {
 		column := NamedColumn{FoldedName: reader.ReadString(), Position: reader.ReadUvarint32(), Secrecy: Secrecy(reader.ReadUint8())}
 		for range reader.ReadCount(1) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
@@ -37,24 +38,18 @@ func (r *replica) newSecretCipher() requestrecord.Cipher {
 // maintainReaderKey publishes the party's first reader key, and another one after a rotation of its secret. It costs nothing
 // once the newest key is under this node's secret, because a successor needs this node to report another one.
 func (r *replica) maintainReaderKey(ctx context.Context) error {
-	for r.waitUntil(ctx, r.canPublishReaderKey) == nil {
+	for r.waitUntil(ctx, func() bool { return !r.isStale(r.applied.Load()) }) == nil {
 		isCurrent, err := r.updateReaderKey(ctx)
 		if isCurrent {
 			return nil
 		} else if err != nil && ctx.Err() == nil {
 			r.runtime.Logger.Info("could not publish a reader key; retrying unless a sibling has", "error", err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(readerKeyCheckInterval):
+		if notify.Sleep(ctx, readerKeyCheckInterval) != nil {
+			break
 		}
 	}
 	return nil
-}
-
-func (r *replica) canPublishReaderKey() bool {
-	current := r.applied.Load()
-	return current.membership.Rules().HasConfidentialColumns() && !r.isStale(current)
 }
 
 func (r *replica) lacksReaderKey() bool {
@@ -64,6 +59,9 @@ func (r *replica) lacksReaderKey() bool {
 
 // updateReaderKey reports whether the newest key is under this node's secret, and otherwise works toward that.
 func (r *replica) updateReaderKey(ctx context.Context) (isCurrent bool, _ error) {
+	if !r.applied.Load().membership.Rules().HasConfidentialColumns() {
+		return false, nil
+	}
 	newest, hasOwnSecret, err := r.keyring.GetNewestKey(ctx)
 	if err != nil {
 		return false, err

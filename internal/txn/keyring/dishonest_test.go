@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay"
@@ -181,4 +182,21 @@ func TestReaderOfAnEarlierVersionRepairsABadWrap(t *testing.T) {
 	m.updateRow(3, 1, assignments{buyerColumn: "party3"})
 	m.requireReaders(1, `[4150 "secret terms"]`, 2, 3)
 	require.Equal(t, honest.PayloadReference, m.readCell(1).PayloadReference)
+}
+
+// A quorum can add nodes in a party's name, which lack its secret.
+func TestPartyNeverWritesUnderKeysThatOthersMadeInItsName(t *testing.T) {
+	m := newMarket(t, newOffers())
+	members := []confidential.SetMember{{Party: 2, KeyNumber: 1}}
+	published, err := catalog.ReadReaderKey(m.Store.Snapshot().GetData, 2, 1)
+	require.NoError(t, err)
+	members[0].WrappedKey = confidential.NewSetContext(m.History.Latest().NetworkID, 2, members).WrapSetKey([confidential.SetKeyLength]byte{1}, published.PublicKey)
+	planted := m.RunCommands(2, txbody.CreateReaderSet{Members: members})
+	m.RequireCommitted(planted)
+	m.insertRow(2, newOffer(1, "party2", nil, 1))
+	require.Greater(t, m.readCell(1).ReaderSet, planted.AffectedRows)
+
+	m.RequireCommitted(m.RunCommands(2, txbody.PublishReaderKey{KeyNumber: 2, PublicKey: confidential.GeneratePrivateKey().DerivePublicKey()}))
+	require.ErrorContains(t, m.bufferInsert(m.begin(2), newOffer(2, "party2", nil, 1)), keyring.OtherSecret.String())
+	m.requireReaders(1, `[1 "secret terms"]`, 2)
 }

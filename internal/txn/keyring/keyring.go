@@ -53,7 +53,7 @@ type Keyring struct {
 func New(config Config) *Keyring {
 	return &Keyring{
 		config: config, networkID: config.GetMembership().NetworkID,
-		ownSets: ownSetIndex{ids: map[string]proof.Position{}, creations: map[string]chan struct{}{}},
+		ownSets: ownSetIndex{keys: map[string]SetKey{}, scannedIDs: map[string]proof.Position{}, creations: map[string]chan struct{}{}},
 	}
 }
 

@@ -2,8 +2,6 @@ package keyring
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
 	"slices"
 	"sync"
 
@@ -19,13 +17,15 @@ import (
 // ownSetIndex finds the sets that the party has created, at any of its nodes. Its keys are catalog.AppendSetMembers.
 type ownSetIndex struct {
 	mutex sync.RWMutex
-	ids   map[string]proof.Position
+	// keys has the sets that this node has created or checked.
+	keys map[string]SetKey
 	// creations are closed when the goroutine that looks for or creates that set has finished.
 	creations map[string]chan struct{}
 
-	// scanMutex guards nextID, from which catalog.ReaderSets has not been scanned.
-	scanMutex sync.Mutex
-	nextID    proof.Position
+	// scanMutex guards scannedIDs, which has the newest sets below nextID.
+	scanMutex  sync.Mutex
+	scannedIDs map[string]proof.Position
+	nextID     proof.Position
 }
 
 // SetKey wraps payload keys for one reader set.
@@ -58,19 +58,7 @@ func (keyring *Keyring) ChooseSet(ctx context.Context, change *policy.ReaderChan
 		}
 		members = append(members, confidential.SetMember{Party: reader.Party, KeyNumber: number})
 	}
-	id, err := keyring.findOrCreateSet(ctx, members)
-	if err != nil {
-		return SetKey{}, err
-	}
-	set, err := keyring.getSet(ctx, id)
-	if err != nil {
-		return SetKey{}, err
-	}
-	key, err := keyring.getSetKey(ctx, set)
-	if key == nil && err == nil {
-		err = &UnreadableError{Reason: Invalid, Author: keyring.config.Party}
-	}
-	return SetKey{id, len(members) > 1, key}, err
+	return keyring.getOwnSet(ctx, members)
 }
 
 // ListReaders is policy.ReaderChange.ListReaders on the newest state. Arguments and errors are as for ChooseSet.
@@ -88,44 +76,43 @@ func (keyring *Keyring) ListReaders(ctx context.Context, buffer []policy.Reader,
 	return readers, nil
 }
 
-func (keyring *Keyring) findOrCreateSet(ctx context.Context, members []confidential.SetMember) (proof.Position, error) {
+func (keyring *Keyring) getOwnSet(ctx context.Context, members []confidential.SetMember) (SetKey, error) {
 	index, name := &keyring.ownSets, catalog.AppendSetMembers(make([]byte, 0, 32), members)
 	for {
-		if id := index.findSet(name); id != 0 {
-			return id, nil
+		if key, isFound := index.findKey(name); isFound {
+			return key, nil
 		}
 		finished, isCreator := index.joinCreation(string(name))
 		if isCreator {
 			defer index.finishCreation(string(name))
-			if err := keyring.scanOwnSets(ctx); err != nil {
-				return 0, err
-			} else if id := index.findSet(name); id != 0 {
-				return id, nil
-			}
-			id, err := keyring.createSet(ctx, slices.Clone(members))
+			key, err := keyring.findOrCreateSet(ctx, string(name), slices.Clone(members))
 			if err == nil {
-				index.addSet(string(name), id)
+				index.addKey(string(name), key)
 			}
-			return id, err
+			return key, err
 		}
 		select {
 		case <-ctx.Done():
-			return 0, ctx.Err()
+			return SetKey{}, ctx.Err()
 		case <-finished:
 		}
 	}
 }
 
-func (index *ownSetIndex) findSet(name []byte) proof.Position {
+func (index *ownSetIndex) findKey(name []byte) (key SetKey, isFound bool) {
 	index.mutex.RLock()
 	defer index.mutex.RUnlock()
-	return index.ids[string(name)]
+	key, isFound = index.keys[string(name)]
+	return key, isFound
 }
 
-func (index *ownSetIndex) addSet(name string, id proof.Position) {
+func (index *ownSetIndex) addKey(name string, key SetKey) {
 	index.mutex.Lock()
 	defer index.mutex.Unlock()
-	index.ids[name] = id
+	if len(index.keys) >= maxCachedSets {
+		clear(index.keys)
+	}
+	index.keys[name] = key
 }
 
 func (index *ownSetIndex) joinCreation(name string) (finished chan struct{}, isCreator bool) {
@@ -145,8 +132,8 @@ func (index *ownSetIndex) finishCreation(name string) {
 	delete(index.creations, name)
 }
 
-// scanOwnSets indexes the sets that were created since the last call.
-func (keyring *Keyring) scanOwnSets(ctx context.Context) error {
+// findNewestSet returns the ID of the party's newest set with the given members, or 0.
+func (keyring *Keyring) findNewestSet(ctx context.Context, name string) (proof.Position, error) {
 	index := &keyring.ownSets
 	index.scanMutex.Lock()
 	defer index.scanMutex.Unlock()
@@ -155,32 +142,50 @@ func (keyring *Keyring) scanOwnSets(ctx context.Context) error {
 	var set catalog.ReaderSet
 	for rows.Next() {
 		if err := set.DecodeRow(rows.Row().Data); err != nil {
-			return err
+			return 0, err
 		} else if set.Creator == keyring.config.Party {
-			index.addSet(string(catalog.AppendSetMembers(nil, set.Members)), set.ID)
+			index.scannedIDs[string(catalog.AppendSetMembers(nil, set.Members))] = set.ID
 		}
 		index.nextID = set.ID + 1
 	}
-	return rows.Err()
+	return index.scannedIDs[name], rows.Err()
 }
 
-var errReadOnlyNode = errors.New("this node cannot write confidential columns")
-
-// createSet sets the wrapped keys of members.
-func (keyring *Keyring) createSet(ctx context.Context, members []confidential.SetMember) (proof.Position, error) {
-	if keyring.config.CommitCommand == nil {
-		return 0, errReadOnlyNode
+// findOrCreateSet reuses a set only if it has the key that the party's private key gives. Nodes that a quorum has added in the
+// party's name can create sets too, but lack that key. It sets the wrapped keys of members.
+func (keyring *Keyring) findOrCreateSet(ctx context.Context, name string, members []confidential.SetMember) (SetKey, error) {
+	party, get := keyring.config.Party, keyring.getSnapshot(ctx).GetData
+	privateKey, err := keyring.readPrivateKey(get, get, (&catalog.ReaderSet{Members: members}).FindMember(party).KeyNumber)
+	if err != nil {
+		return SetKey{}, err
 	}
-	var setKey [confidential.SetKeyLength]byte
-	rand.Read(setKey[:])
-	get, setContext := keyring.getSnapshot(ctx).GetData, confidential.NewSetContext(keyring.networkID, keyring.config.Party, members)
-	for index := range members {
-		published, err := catalog.ReadReaderKey(get, members[index].Party, members[index].KeyNumber)
-		if err != nil {
-			return 0, err
+	setContext := confidential.NewSetContext(keyring.networkID, party, members)
+	derived := setContext.DeriveSetKey(privateKey)
+	key := SetKey{IsShared: len(members) > 1, SetKey: confidential.NewSetKey(derived)}
+	if key.ID, err = keyring.findNewestSet(ctx, name); err != nil {
+		return key, err
+	} else if key.ID != 0 {
+		if isGenuine, err := keyring.hasSetKey(ctx, key); isGenuine || err != nil {
+			return key, err
 		}
-		members[index].WrappedKey = setContext.WrapSetKey(setKey, published.PublicKey)
+	}
+	for index := range members {
+		published, err := catalog.ReadReaderKey(keyring.getSnapshot(ctx).GetData, members[index].Party, members[index].KeyNumber)
+		if err != nil {
+			return key, err
+		}
+		members[index].WrappedKey = setContext.WrapSetKey(derived, published.PublicKey)
 	}
 	id, err := keyring.config.CommitCommand(ctx, txbody.CreateReaderSet{Members: members})
-	return proof.Position(id), err
+	key.ID = proof.Position(id)
+	return key, err
+}
+
+func (keyring *Keyring) hasSetKey(ctx context.Context, expected SetKey) (bool, error) {
+	set, err := keyring.getSet(ctx, expected.ID)
+	if err != nil {
+		return false, err
+	}
+	actual, err := keyring.getSetKey(ctx, set)
+	return actual != nil && actual.Equal(expected.SetKey), err
 }

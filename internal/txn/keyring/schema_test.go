@@ -137,7 +137,10 @@ func TestNameOfASharedTableStaysConfidential(t *testing.T) {
 	private.Policy.Insert, private.Policy.Update = table.RestrictTo(1), table.RestrictTo(1)
 	m = newMarket(t, private)
 	dropTable()
-	m.RequireCommitted(createTable(newPublicOffers()))
+	public := newPublicOffers()
+	require.NoError(t, public.Finalize())
+	requireAbort(t, proof.OutcomeInvalidSchemaChange, "was confidential", m.RunCommands(2, txbody.CreateTable{Schema: public}))
+	m.RequireCommitted(createTable(public))
 }
 
 func TestPolicyComparesPayloadsAndNotReaders(t *testing.T) {
