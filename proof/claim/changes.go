@@ -52,7 +52,7 @@ type Change struct {
 	AreCopiesOmitted bool
 	// MayMoveRow says that this rewrite may have moved a row from the document's key to another one, or the reverse.
 	MayMoveRow bool
-	// Payloads is that of the list. It opens Row and OldRow once they are decoded.
+	// Payloads is that of the list, if the row has confidential columns. It opens Row and OldRow once they are decoded.
 	Payloads *Payloads
 }
 
@@ -110,7 +110,9 @@ func (document *ChangesDocument) VerifyForBundle(trust *proof.Trust, isForBundle
 		return nil, err
 	}
 	for index := range verified.Changes {
-		verified.Changes[index].Payloads = verified.Payloads
+		if change := &verified.Changes[index]; change.IsRowChange() && change.Schema.HasConfidentialColumns() {
+			change.Payloads = verified.Payloads
+		}
 	}
 	return verified, nil
 }
