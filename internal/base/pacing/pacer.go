@@ -42,3 +42,13 @@ func (pacer *Pacer) computePause() time.Duration {
 	}
 	return time.Duration(float64(period-minQuantum) * (1 - min(max(pacer.GetUrgency(), 0), 1)))
 }
+
+// ExtendPause returns the pause of work that nothing waits for, such as a scrub. While isReplayLagging, which may be nil, returns true, that
+// work leaves nine tenths of its time to replay. It does not stop, because a node can lag for hours.
+func ExtendPause(pause time.Duration, isReplayLagging func() bool) time.Duration {
+	const lagFactor = 10
+	if isReplayLagging != nil && isReplayLagging() {
+		return lagFactor * pause
+	}
+	return pause
+}

@@ -16,3 +16,9 @@ func TestPauseShrinksWithUrgency(t *testing.T) {
 		require.Zero(t, pacer.computePause())
 	}
 }
+
+func TestPauseIsExtendedOnlyWhileReplayLags(t *testing.T) {
+	require.Equal(t, time.Second, ExtendPause(time.Second, nil))
+	require.Equal(t, time.Second, ExtendPause(time.Second, func() bool { return false }))
+	require.Equal(t, 10*time.Second, ExtendPause(time.Second, func() bool { return true }))
+}

@@ -74,7 +74,9 @@ func TestOldSegmentsAreArchivedAndKeepProofsValid(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
-	go func() { result <- MaintainLedger(ctx, runtime, fixture.Source.Ledger, fixture.Source.Ledger.Height) }()
+	go func() {
+		result <- MaintainLedger(ctx, runtime, fixture.Source.Ledger, fixture.Source.Ledger.Height, nil)
+	}()
 	require.Eventually(t, func() bool { return countFiles(config.Storage.ArchiveDirectory, "*.zst") >= oldCount }, time.Minute, 5*time.Millisecond)
 	cancel()
 	require.ErrorIs(t, <-result, context.Canceled)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/base/pacing"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
@@ -43,9 +44,9 @@ var scrubCursorFormat = durable.Format{Name: "vinterdb ledger scrub cursor", Ver
 
 // MaintainLedger runs until ctx ends or the store fails. It rehashes the stored ledger over and over
 // at the configured rate, raises an alarm on damage and repairs it from a peer, and seals and
-// archives old segments up to getMaxSealedHeight.
-func MaintainLedger(ctx context.Context, runtime *node.Runtime, store *ledger.Store, getMaxSealedHeight func() proof.Height) error {
-	scrubber := &scrubber{runtime: runtime, store: store}
+// archives old segments up to getMaxSealedHeight. isReplayLagging is as for pacing.ExtendPause.
+func MaintainLedger(ctx context.Context, runtime *node.Runtime, store *ledger.Store, getMaxSealedHeight func() proof.Height, isReplayLagging func() bool) error {
+	scrubber := &scrubber{runtime: runtime, store: store, isReplayLagging: isReplayLagging}
 	runtime.RegisterCounter("ledger_scrubbed_batches_total", "Stored batches that the scrub has rehashed.", scrubber.scrubbedCount.Load)
 	runtime.RegisterCounter("ledger_repaired_batches_total", "Damaged batches that were fetched again from a peer.", scrubber.repairedCount.Load)
 	group, ctx := errgroup.WithContext(ctx)
@@ -87,6 +88,7 @@ func sealPeriodically(ctx context.Context, runtime *node.Runtime, store *ledger.
 type scrubber struct {
 	runtime                      *node.Runtime
 	store                        *ledger.Store
+	isReplayLagging              func() bool
 	scrubbedCount, repairedCount atomic.Uint64
 }
 
@@ -119,8 +121,8 @@ func (scrubber *scrubber) run(ctx context.Context) error {
 			}
 			byteCount += encodedSize + scrubBatchOverheadBytes
 		}
-		delay := scrubStepInterval
-		passDuration += delay
+		delay := pacing.ExtendPause(scrubStepInterval, scrubber.isReplayLagging)
+		passDuration += scrubStepInterval
 		if height >= scrubber.store.CheckpointHeight() {
 			delay, height, passDuration = min(max(scrubPauseFactor*passDuration, minScrubPause), maxScrubPause), 0, 0
 		} else if time.Since(cursorSavedAt) >= scrubCursorSaveInterval {

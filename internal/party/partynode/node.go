@@ -159,7 +159,7 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 	group.Go(func() error { return partyNode.Comparer.Run(ctx) })
 	group.Go(func() error { return partyNode.watchAdminKey(ctx) })
 	group.Go(func() error {
-		return integrity.MaintainLedger(ctx, partyNode.runtime, partyNode.Ledger, partyNode.getMaxSealedBatchHeight)
+		return integrity.MaintainLedger(ctx, partyNode.runtime, partyNode.Ledger, partyNode.getMaxSealedBatchHeight, partyNode.IsReplayLagging)
 	})
 	group.Go(func() error {
 		return partyNode.Payloads.RunOnPartyNode(ctx, partyNode.State, func() bool { return partyNode.Subscriber.IsFresh(partyNode.Ledger.Height()) })

@@ -22,7 +22,7 @@ const damagedStateDirectoryName = StateDirectoryName + ".damaged"
 
 func (partyNode *Node) scrubState(ctx context.Context) error {
 	return statesync.Scrubber{
-		Store: partyNode.State, Client: partyNode.getStateClient(),
+		Store: partyNode.State, Client: partyNode.getStateClient(), IsReplayLagging: partyNode.IsReplayLagging,
 		OnDamage: func(damage *state.DamageError) { partyNode.raiseStateAlarm(damage) },
 	}.Run(ctx)
 }

@@ -65,6 +65,12 @@ func (partyNode *Node) replayLedger(ctx context.Context, onApplied func(*proof.B
 	})
 }
 
+// IsReplayLagging reports whether replay needs the CPU time of background work.
+func (partyNode *Node) IsReplayLagging() bool {
+	const maxDelay = 50 * time.Millisecond
+	return partyNode.Subscriber.IsReplayDelayed(partyNode.State.Height(), maxDelay)
+}
+
 // offerEarlyBatch shortens the replay that commits wait for. None waits for a verifier.
 func (partyNode *Node) offerEarlyBatch(batch *proof.Batch) {
 	if replayer := partyNode.replayer.Load(); replayer != nil && partyNode.runtime.Self.Role == proof.RoleReplica {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/pacing"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
@@ -42,6 +43,8 @@ type Scrubber struct {
 	OnDamage func(*state.DamageError)
 	// PassInterval is the pause between two passes. The default is one minute.
 	PassInterval time.Duration
+	// IsReplayLagging, if set, is as for pacing.ExtendPause.
+	IsReplayLagging func() bool
 }
 
 // Run scrubs until ctx ends. If the error wraps state.ErrCorrupt, the damage cannot be repaired in
@@ -77,7 +80,7 @@ func (scrubber Scrubber) runPass(ctx context.Context) error {
 			if time.Since(cursorSavedAt) >= cursorSaveInterval {
 				err, cursorSavedAt = saveCursor(), time.Now()
 			}
-			repairErr := scrubber.repairReportedDamage(ctx, sleep)
+			repairErr := scrubber.repairReportedDamage(ctx, pacing.ExtendPause(sleep, scrubber.IsReplayLagging))
 			sliceStart = time.Now()
 			return cmp.Or(err, repairErr)
 		},

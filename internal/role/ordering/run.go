@@ -145,7 +145,7 @@ func (service *logNode) serve(ctx context.Context) error {
 	group.Go(func() error { return service.payloads.RunOnLogNode(workContext) })
 	group.Go(func() error { return prefetcher.run(workContext) })
 	group.Go(func() error {
-		return integrity.MaintainLedger(workContext, service.runtime, service.store, service.getMaxSealedHeight)
+		return integrity.MaintainLedger(workContext, service.runtime, service.store, service.getMaxSealedHeight, nil)
 	})
 	group.Go(func() error {
 		leases.Run(workContext)
