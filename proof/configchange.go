@@ -59,6 +59,8 @@ type PartyAdminKey struct {
 type PartyNodes struct {
 	Party PartyID `json:"party"`
 	Nodes []Node  `json:"nodes,omitempty"`
+	// PossessionProofs holds a result of ProvePossession for each of Membership.ListUnprovenNodes.
+	PossessionProofs []Signature `json:"possession_proofs,omitempty"`
 }
 
 // LogNodeReplacement replaces one log node with a node that has an unused ID.
@@ -94,6 +96,7 @@ const (
 	tagRecoverFork
 	tagSetVersionedLimits
 	tagChangeBranch
+	tagSetProvenPartyNodes
 )
 
 func (action *ConfigAction) countFields() (count int) {
@@ -114,7 +117,7 @@ func (action *ConfigAction) GetFormatVersion() uint32 {
 	if action.SetLimits != nil {
 		return action.SetLimits.getFormatVersion()
 	}
-	if action.ChangeBranch != nil {
+	if action.ChangeBranch != nil || action.SetPartyNodes != nil && len(action.SetPartyNodes.PossessionProofs) > 0 {
 		return 4
 	}
 	return 1
@@ -129,6 +132,9 @@ func (action *ConfigAction) append(buffer []byte) []byte {
 	case action.SetAdminKey != nil:
 		buffer = canon.AppendUvarint(append(buffer, tagSetAdminKey), action.SetAdminKey.Party)
 		return append(buffer, action.SetAdminKey.AdminKey[:]...)
+	case action.SetPartyNodes != nil && len(action.SetPartyNodes.PossessionProofs) > 0:
+		buffer = canon.AppendUvarint(append(buffer, tagSetProvenPartyNodes), action.SetPartyNodes.Party)
+		return appendSignatures(AppendNodes(buffer, action.SetPartyNodes.Nodes), action.SetPartyNodes.PossessionProofs)
 	case action.SetPartyNodes != nil:
 		buffer = canon.AppendUvarint(append(buffer, tagSetPartyNodes), action.SetPartyNodes.Party)
 		return AppendNodes(buffer, action.SetPartyNodes.Nodes)
@@ -159,7 +165,9 @@ func readConfigAction(reader *canon.Reader) (action ConfigAction) {
 	case tagSetAdminKey:
 		action.SetAdminKey = &PartyAdminKey{PartyID(reader.ReadUvarint32()), PublicKey(ReadHash(reader))}
 	case tagSetPartyNodes:
-		action.SetPartyNodes = &PartyNodes{PartyID(reader.ReadUvarint32()), ReadNodes(reader)}
+		action.SetPartyNodes = &PartyNodes{PartyID(reader.ReadUvarint32()), ReadNodes(reader), nil}
+	case tagSetProvenPartyNodes:
+		action.SetPartyNodes = &PartyNodes{PartyID(reader.ReadUvarint32()), ReadNodes(reader), readPossessionProofs(reader)}
 	case tagReplaceLogNode:
 		action.ReplaceLogNode = &LogNodeReplacement{NodeID(reader.ReadUvarint32()), readNode(reader)}
 	case tagSetLimits:

@@ -27,6 +27,7 @@ const (
 	contextStatement  = "vinterdb/1/statement"
 	contextResult     = "vinterdb/1/result"
 	contextProposal   = "vinterdb/1/proposal"
+	contextNodeKey    = "vinterdb/4/node-key"
 )
 
 // beginMessage returns the start of every signed message.

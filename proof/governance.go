@@ -71,7 +71,8 @@ func (membership *Membership) Apply(change *ConfigChange) (*Membership, error) {
 func (membership *Membership) Preview(change *ConfigChange) (*Membership, error) {
 	next, err := membership.deriveNext(change, false)
 	if err == nil {
-		err = cmp.Or(next.checkUniqueness(membership.listShareableKeys()), next.checkAddedKeys(membership.listSmallOrderKeys()))
+		err = cmp.Or(next.checkUniqueness(membership.listShareableKeys()), next.checkAddedKeys(membership.listSmallOrderKeys()),
+			membership.checkNodeIdentities(&change.Action, next))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("configuration change sequence=%d: %w", change.Sequence, err)

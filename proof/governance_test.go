@@ -135,7 +135,7 @@ func TestPartyCannotTakeOverOtherIdentities(t *testing.T) {
 	for expectedError, edit := range map[string]func(*proof.Node){
 		"id=6 is or was in use": func(node *proof.Node) { node.ID = otherPartyNode.ID },
 		"id=1 is or was in use": func(node *proof.Node) { node.ID = 1 },
-		"appears twice":         func(node *proof.Node) { node.Name = otherPartyNode.Name },
+		"appears twice":         func(node *proof.Node) { node.Name = "node5-since-2" },
 		"have the same key":     func(node *proof.Node) { node.PublicKey = otherPartyNode.PublicKey },
 		"expected party=1":      func(node *proof.Node) { node.Party = otherPartyNode.Party },
 		"is not allowed":        func(node *proof.Node) { node.Role = proof.RoleLog },
@@ -147,7 +147,7 @@ func TestPartyCannotTakeOverOtherIdentities(t *testing.T) {
 		require.ErrorContains(t, err, expectedError)
 	}
 
-	change, err := log.history.Latest().Propose(log.newRotation(1))
+	change, err := log.history.Latest().Propose(prooftest.AddPossessionProofs(log.history.Latest(), log.newRotation(1)))
 	require.NoError(t, err)
 	change.Approve(log.history.Latest().GetSigningID(), 1, prooftest.DeriveKey("party1"))
 	_, err = log.history.Latest().Apply(change)
@@ -165,7 +165,7 @@ func TestPartyNodeChangesAreBounded(t *testing.T) {
 
 func TestPartyWithTwoVerifiersCountsOnce(t *testing.T) {
 	log := newTestLog(t, 1)
-	nodes := []proof.Node{prooftest.NewNode(50, "first", proof.RoleVerifier, 3), prooftest.NewNode(51, "second", proof.RoleVerifier, 3)}
+	nodes := []proof.Node{prooftest.NewNode(prooftest.GetPartyNodeID(3, 0), "first", proof.RoleVerifier, 3), prooftest.NewNode(prooftest.GetPartyNodeID(3, 1), "second", proof.RoleVerifier, 3)}
 	forged := proof.StatementProof{KeyChanges: proof.KeyChanges{*log.approveAction(proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: 3, Nodes: nodes}})}}
 	forged.Statement = log.signStatement().Statement
 	for _, node := range nodes {

@@ -61,7 +61,7 @@ func NewMembership(genesis *Genesis) (*Membership, error) {
 	if err := membership.buildIndex(); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
-	if err := cmp.Or(membership.checkUniqueness(nil), membership.checkAddedKeys(nil)); err != nil {
+	if err := cmp.Or(membership.checkUniqueness(nil), membership.checkAddedKeys(nil), new(Membership).checkNodeIdentities(new(ConfigAction), membership)); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	return membership, nil
@@ -116,7 +116,8 @@ func (membership *Membership) isNodeIDUsed(id NodeID) bool {
 	return isRetired || membership.nodesByID[id] != nil
 }
 
-// checkUniqueness rejects a key that appears twice, and two parties or two nodes of the same name.
+// checkUniqueness rejects a key that appears twice, and two parties or two nodes of the same name, which from
+// format version 4 must be of one party or of the log.
 // A key of shareableKeys may belong to both one party and one node.
 func (membership *Membership) checkUniqueness(shareableKeys []PublicKey) error {
 	keyOwners := map[PublicKey]string{}
@@ -141,7 +142,11 @@ func (membership *Membership) checkUniqueness(shareableKeys []PublicKey) error {
 		delete(keyOwners, key)
 	}
 	for node := range membership.Nodes() {
-		if err := register("node", node.Name, node.PublicKey); err != nil {
+		kind := "node"
+		if node.Party != 0 && membership.Rules().HasPartyNodeIdentities() {
+			kind = fmt.Sprintf("party=%d node", node.Party)
+		}
+		if err := register(kind, node.Name, node.PublicKey); err != nil {
 			return err
 		}
 	}
@@ -201,7 +206,8 @@ func (membership *Membership) FindNodeByKey(key PublicKey) (Node, bool) {
 	return findFirst(membership.Nodes(), func(node Node) bool { return node.PublicKey == key })
 }
 
-// FindNodeByName looks a node up by name, in linear time.
+// FindNodeByName returns the first node with that name in the order of Nodes, in linear time. Nodes of different
+// parties can share a name.
 func (membership *Membership) FindNodeByName(name string) (Node, bool) {
 	return findFirst(membership.Nodes(), func(node Node) bool { return node.Name == name })
 }

@@ -70,7 +70,7 @@ func (node *Node) validate(partyID PartyID) error {
 		isRoleValid = node.Role == RoleLog
 	}
 	switch {
-	case node.ID < 1 || node.ID > MaxNodeID:
+	case node.ID < 1 || node.ID > MaxNodeID && !node.hasOwnPartysID():
 		return NewInvalidError("node %q: id=%d is outside [1, %d]", node.Name, node.ID, MaxNodeID)
 	case node.Party != partyID:
 		return NewInvalidError("node %q: expected party=%d, actual %d", node.Name, partyID, node.Party)

@@ -43,7 +43,7 @@ type (
 	Epoch uint64
 	// PartyID identifies a party. IDs start at 1 and are never reused.
 	PartyID = table.PartyID
-	// NodeID identifies a node. IDs lie in [1, MaxNodeID] and are never reused.
+	// NodeID identifies a node. IDs lie in [1, MaxNodeID] or in their party's own range, and are never reused.
 	NodeID uint32
 	// TableID identifies a table. IDs start at 1 and are never reused.
 	TableID = table.ID

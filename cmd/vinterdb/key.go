@@ -24,10 +24,16 @@ func newKeyCommand() *cobra.Command {
 }
 
 type keyReport struct {
-	PublicKey proof.PublicKey `json:"public_key"`
+	PublicKey       proof.PublicKey  `json:"public_key"`
+	PossessionProof *proof.Signature `json:"possession_proof,omitempty"`
 }
 
-func (report keyReport) String() string { return report.PublicKey.String() }
+func (report keyReport) String() string {
+	if report.PossessionProof != nil {
+		return fmt.Sprintf("%s\n%x", report.PublicKey, report.PossessionProof[:])
+	}
+	return report.PublicKey.String()
+}
 
 // setInitAction makes command create the directory of the organization that its argument names.
 func setInitAction(command *cobra.Command, initialize func(directory, name string, deployment governance.Deployment) error) *cobra.Command {
@@ -69,13 +75,18 @@ func newKeyInitLogCommand() *cobra.Command {
 
 func newKeyGenerateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "generate FILE", Short: "Write a new private key and print its public key", Args: cobra.ExactArgs(1)}
+	partyName := command.Flags().String("party", "", "name of the party that will add a node with this key; a second line then has the possession proof")
 	printReport := addReportFlag(command)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		publicKey, err := governance.GenerateKey(arguments[0])
+		key, err := secretfile.GenerateKey(arguments[0])
 		if err != nil {
 			return err
 		}
-		return printReport(keyReport{publicKey})
+		report := keyReport{PublicKey: proof.GetPublicKey(key)}
+		if *partyName != "" {
+			report.PossessionProof = new(proof.ProvePossession(key, *partyName))
+		}
+		return printReport(report)
 	}
 	return command
 }
@@ -100,7 +111,7 @@ func newKeyRotateCommand() *cobra.Command {
 	command := &cobra.Command{Use: "rotate --config FILE --admin-key FILE", Short: "Give a running replica node or verifier a new key", Args: cobra.NoArgs}
 	return setAdminAction(command, "configuration file of the node", func(admin governance.PartyAdmin, _ []string) (fmt.Stringer, error) {
 		publicKey, err := admin.RotateKey(command.Context())
-		return keyReport{publicKey}, err
+		return keyReport{PublicKey: publicKey}, err
 	})
 }
 
@@ -114,18 +125,26 @@ func newKeyRevokeCommand() *cobra.Command {
 
 func newKeyAddCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "add NODE --role ROLE --address HOST:PORT --public-key KEY --config FILE --admin-key FILE",
+		Use:   "add NODE --role ROLE --address HOST:PORT --public-key KEY --possession-proof PROOF --config FILE --admin-key FILE",
 		Short: "Add a node to the party",
 		Args:  cobra.ExactArgs(1),
 	}
 	role, address := addRequiredFlag(command, "role", "replica or verifier"), addRequiredFlag(command, "address", "address at which other nodes reach the node")
-	publicKey := addRequiredFlag(command, "public-key", "output of 'vinterdb key generate'")
+	publicKey := addRequiredFlag(command, "public-key", "first line of 'vinterdb key generate --party'")
+	proofText := command.Flags().String("possession-proof", "", "its second line, required from format version 4")
 	return setAdminAction(command, runningNodeUsage, func(admin governance.PartyAdmin, arguments []string) (fmt.Stringer, error) {
 		added := governance.NodeDescriptor{Name: arguments[0], Role: proof.Role(*role), Address: *address}
 		if err := added.PublicKey.UnmarshalText([]byte(*publicKey)); err != nil {
 			return nil, fmt.Errorf("--public-key: %w", err)
 		}
-		height, err := admin.AddNode(command.Context(), added)
+		var possessionProof *proof.Signature
+		if *proofText != "" {
+			possessionProof = new(proof.Signature)
+			if err := possessionProof.UnmarshalText([]byte(*proofText)); err != nil {
+				return nil, fmt.Errorf("--possession-proof: %w", err)
+			}
+		}
+		height, err := admin.AddNode(command.Context(), added, possessionProof)
 		return changeReport{height}, err
 	})
 }

@@ -1,6 +1,6 @@
 # One party's `key add` voided an approved admission
 
-- **Status:** partly fixed
+- **Status:** fixed
 - **Severity:** other promise
 - **Found by:** an independent model-run test of backup, upgrade, membership and recovery (report operations/11).
 - **Symptom:** The submission failed with "id=8 is or was in use".
@@ -14,7 +14,9 @@
   duplicates fails too, because a node and its peers identify it by its key alone. Admitting the party without its colliding nodes would
   raise the quorum without adding a verifier, and cannot work for a log node. Signatures by the proposal's keys would make displacement safe, but need a new encoding, and further rules for IDs and names. These alternatives were analyzed, not built. The colliding change is in the ledger under the party's signature, and no party can void its
   removal or a `set-limits` that lowers `max_party_node_changes`. After either, a proposal with new keys and names succeeds.
-- **Cost:** Node IDs have gaps.
+- **Later:** Format version 4 has IDs and names per party, and a possession proof for each added key. Tag 4 stays for a change without a new key, so that each change has one encoding.
+  The proof names the party, because otherwise another party could copy it from a rotation in flight.
+- **Cost:** Node IDs have gaps. `key add` needs `--possession-proof` from version 4.
 - **Test:** `TestPartyCannotVoidAnAdminKeyReplacementByGivingTheKeyToANode` in `proof/governance_test.go`.
-  `TestAddedNodeDoesNotTakeTheIDOfAPendingProposal`, and the expected failure `TestPartyCannotVoidAnAdmissionByTakingANodeName`, in
-  `internal/tool/governance/actions_test.go`. The original reproduction passes.
+  `TestAddedNodeDoesNotTakeTheIDOfAPendingProposal`, and `TestPartyCannotVoidAnAdmissionByTakingANodeName`, in
+  `internal/tool/governance/actions_test.go`. `TestPartyCannotTakeTheIdentityOfAProposedNode` in `proof/node_identity_test.go`. The original reproduction passes.

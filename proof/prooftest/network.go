@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"sync"
 
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -13,7 +14,31 @@ import (
 // has the key DeriveKey(name), and its signing functions rely on that.
 func DeriveKey(name string) ed25519.PrivateKey {
 	seed := sha256.Sum256([]byte(name))
-	return ed25519.NewKeyFromSeed(seed[:])
+	key := ed25519.NewKeyFromSeed(seed[:])
+	derivedKeys.Store(proof.GetPublicKey(key), key)
+	return key
+}
+
+// derivedKeys maps the public key of each result of DeriveKey to that result.
+var derivedKeys sync.Map
+
+// AddPossessionProofs returns action with the proofs that a change of a party's nodes lacks, as far as DeriveKey made their keys.
+func AddPossessionProofs(membership *proof.Membership, action proof.ConfigAction) proof.ConfigAction {
+	if own := action.SetPartyNodes; own != nil && own.PossessionProofs == nil {
+		party, _ := membership.FindParty(own.Party)
+		action.SetPartyNodes = new(*own)
+		for _, node := range membership.ListUnprovenNodes(own) {
+			if key, found := derivedKeys.Load(node.PublicKey); found {
+				action.SetPartyNodes.PossessionProofs = append(action.SetPartyNodes.PossessionProofs, proof.ProvePossession(key.(ed25519.PrivateKey), party.Name))
+			}
+		}
+	}
+	return action
+}
+
+// GetPartyNodeID returns the ID at index in the range from which party adds nodes.
+func GetPartyNodeID(party proof.PartyID, index int) proof.NodeID {
+	return proof.MaxNodeID + 4096*proof.NodeID(party) + proof.NodeID(index)
 }
 
 // NewNode returns a node without an address.
@@ -71,7 +96,7 @@ func SignStatement(membership *proof.Membership, statement proof.Statement) proo
 
 // ApproveAction proposes action and approves it with the party concerned or the first quorum of parties.
 func ApproveAction(membership *proof.Membership, action proof.ConfigAction) (*proof.ConfigChange, error) {
-	change, err := membership.Propose(action)
+	change, err := membership.Propose(AddPossessionProofs(membership, action))
 	if err != nil {
 		return nil, err
 	}

@@ -200,8 +200,10 @@ func TestRotateRevokeAndAddNodes(t *testing.T) {
 	config, address := c.loadConfig(name), c.loadIdentity(name).Self.Address
 	config.KeyFile, config.DataDirectory = c.getPath(name, "added.key"), c.getPath(name, "added")
 	require.NoError(t, nodeconfig.Write(c.getConfigPath("farm-added"), config))
-	publicKey := strings.TrimSpace(c.run("key", "generate", config.KeyFile))
-	c.runAsAdmin(firstReplica, "key", "add", "farm-added", "--role", "replica", "--address", address, "--public-key", publicKey)
+	lines := strings.Fields(c.run("key", "generate", config.KeyFile, "--party", "farm"))
+	arguments := []string{"key", "add", "farm-added", "--role", "replica", "--address", address, "--public-key", lines[0]}
+	c.requireRefusal("--possession-proof", append(arguments, "--config", c.getConfigPath(firstReplica), "--admin-key", c.getPath("farm", governance.AdminKeyFileName))...)
+	c.runAsAdmin(firstReplica, append(arguments, "--possession-proof", lines[1])...)
 	clustertest.WaitUntil(t, func() error {
 		c.writeFile(config.GetMembershipPath(), c.run("proposal", "history", "--json", "--config", c.getConfigPath(firstReplica)))
 		_, err := nodeconfig.LoadIdentity(config)

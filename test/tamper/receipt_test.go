@@ -103,8 +103,9 @@ func TestReplicaThatAttestsAWrongOutcomeIsNamedAndForgeriesAreRefused(t *testing
 	require.Equal(t, []string{replica.Name}, listAccusedNames(n.auditFile(alarm.EvidenceFile)))
 
 	// Party 3 approves a replica, and never submits that change.
-	unlisted := prooftest.NewNode(999, "unlisted", proof.RoleReplica, 3)
-	change, err := store.Membership().Latest().Propose(proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: 3, Nodes: []proof.Node{unlisted}}})
+	unlisted := prooftest.NewNode(prooftest.GetPartyNodeID(3, 0), "unlisted", proof.RoleReplica, 3)
+	change, err := store.Membership().Latest().Propose(proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: 3, Nodes: []proof.Node{unlisted},
+		PossessionProofs: []proof.Signature{proof.ProvePossession(prooftest.DeriveKey(unlisted.Name), "party3")}}})
 	require.NoError(t, err)
 	adminKey, err := secretfile.LoadKey(n.GetKeyFile("party3"))
 	require.NoError(t, err)

@@ -172,7 +172,8 @@ export class Membership {
       checkName(node.name);
       checkEqual(`party of node=${node.id}`, partyId, node.party);
       check(allowedRoles.includes(node.role), `node=${node.id}: expected the role ${allowedRoles.join(' or ')}`);
-      check(1n <= node.id && node.id <= 1n << 20n, `node ID ${node.id} is outside [1, 2^20]`);
+      const isOwnId = partyId !== 0n && node.id >> 12n === 256n + partyId && node.id < 1n << 32n;
+      check(isOwnId || (1n <= node.id && node.id <= 1n << 20n), `node ID ${node.id} is outside [1, 2^20] and its party's range`);
       const isRetained = previousRoles.get(node.id) === node.role && !this.#nodes.has(node.id);
       check(isRetained || !this.#usedNodeIds.has(node.id), `node ID ${node.id} is already used`);
       this.#usedNodeIds.add(node.id);

@@ -38,11 +38,13 @@ export const Genesis = defineStructure({
 });
 
 const BranchChange = defineStructure({ surviving_height: uvarint, surviving_root: hash, log_nodes: defineList(Node) });
+// Only the tag of the action says whether the list is encoded.
+const PossessionProofs = { ...defineOptionalList(signature), encode: () => Buffer.alloc(0) };
 const PlainAction = defineUnion({
   admit_party: Party,
   remove_party: uvarint,
   set_admin_key: defineStructure({ party: uvarint, admin_key: key }),
-  set_party_nodes: defineStructure({ party: uvarint, nodes: defineOptionalList(Node) }),
+  set_party_nodes: defineStructure({ party: uvarint, nodes: defineOptionalList(Node), possession_proofs: PossessionProofs }),
   replace_log_node: defineStructure({ removed: uvarint, added: Node }),
   set_limits: Limits,
   activate_format: uvarint,
@@ -50,11 +52,18 @@ const PlainAction = defineUnion({
   change_branch: BranchChange,
 }, { change_branch: 10 });
 const VERSIONED_LIMITS_TAG = 9;
+const PROVEN_NODES_TAG = 11;
 const Action = {
   validate: PlainAction.validate,
-  encode: (value) => (value.set_limits?.max_party_mib_per_hour === undefined
-    ? PlainAction.encode(value)
-    : concatenate(Buffer.of(VERSIONED_LIMITS_TAG, value.set_limits.base_mib === undefined ? 2 : 4), Limits.encode(value.set_limits))),
+  encode(value) {
+    if (value.set_limits?.max_party_mib_per_hour !== undefined) {
+      return concatenate(Buffer.of(VERSIONED_LIMITS_TAG, value.set_limits.base_mib === undefined ? 2 : 4), Limits.encode(value.set_limits));
+    }
+    const encoded = PlainAction.encode(value);
+    const proofs = value.set_party_nodes?.possession_proofs ?? [];
+    if (proofs.length === 0) return encoded;
+    return concatenate(Buffer.of(PROVEN_NODES_TAG), encoded.subarray(1), defineList(signature).encode(proofs));
+  },
 };
 export const Proposal = defineStructure({ epoch: uvarint, sequence: uvarint, previous_hash: hash, action: Action });
 const Approval = defineStructure({ party: uvarint, signature });

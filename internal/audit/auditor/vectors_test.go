@@ -136,7 +136,7 @@ func (writer *vectorWriter) addKeyChanges(receiptHeight proof.Height) {
 		{ReplaceLogNode: &proof.LogNodeReplacement{Removed: 30, Added: prooftest.NewNode(31, "log31", proof.RoleLog, 0)}},
 		{SetPartyNodes: &proof.PartyNodes{Party: 1}},
 		{SetPartyNodes: &proof.PartyNodes{Party: 1, Nodes: []proof.Node{
-			prooftest.NewNode(40, "party1-replica2", proof.RoleReplica, 1), prooftest.NewNode(41, "party1-verifier2", proof.RoleVerifier, 1),
+			prooftest.NewNode(prooftest.GetPartyNodeID(1, 0), "party1-replica2", proof.RoleReplica, 1), prooftest.NewNode(prooftest.GetPartyNodeID(1, 1), "party1-verifier2", proof.RoleVerifier, 1),
 		}}},
 	} {
 		writer.ApplyAction(action)

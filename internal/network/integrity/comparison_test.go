@@ -46,7 +46,7 @@ var (
 		return nodes
 	})
 	addVerifier = editParty3Nodes(func(nodes []proof.Node) []proof.Node {
-		return append(nodes, prooftest.NewNode(50, "added", proof.RoleVerifier, 3))
+		return append(nodes, prooftest.NewNode(prooftest.GetPartyNodeID(3, 0), "added", proof.RoleVerifier, 3))
 	})
 	admitParty     = proof.ConfigAction{AdmitParty: new(prooftest.NewParty(4, 60, 1))}
 	removeParty    = proof.ConfigAction{RemoveParty: new(proof.PartyID(3))}

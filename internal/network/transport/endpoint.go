@@ -7,6 +7,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -46,7 +47,7 @@ type Handler = func(ctx context.Context, conn *Conn) error
 type Options struct {
 	PrivateKey ed25519.PrivateKey
 	Membership *proof.Membership
-	// PeerAddresses maps node names to addresses that replace those in the membership.
+	// PeerAddresses maps node names, or PARTY/NODE, to addresses that replace those in the membership.
 	PeerAddresses map[string]string
 	// Sockets and Logger may be nil.
 	Sockets tcp.Stack
@@ -307,10 +308,8 @@ func (endpoint *Endpoint) dial(ctx context.Context, peer proof.Node, service str
 }
 
 func (endpoint *Endpoint) connectSocket(ctx context.Context, peer proof.Node) (net.Conn, error) {
-	address := peer.Address
-	if override, found := endpoint.peerAddresses[peer.Name]; found {
-		address = override
-	}
+	party, _ := endpoint.Membership().FindParty(peer.Party)
+	address := cmp.Or(endpoint.peerAddresses[party.Name+"/"+peer.Name], endpoint.peerAddresses[peer.Name], peer.Address)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	socket, err := tcp.Dial(ctx, endpoint.sockets, address)

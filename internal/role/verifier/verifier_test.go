@@ -131,7 +131,7 @@ func TestAddedVerifierDoesNotAnswerForEarlierHeights(t *testing.T) {
 	network.CommitBatches(12)
 	membership := network.Log.Membership().Latest()
 	nodes := slices.Clone(membership.Parties[0].Nodes)
-	nodes[1].ID, nodes[1].Name, nodes[1].PublicKey = membership.ListUnusedNodeIDs(1)[0], name, proof.GetPublicKey(prooftest.DeriveKey(name))
+	nodes[1].ID, nodes[1].Name, nodes[1].PublicKey = membership.FindUnusedPartyNodeID(1), name, proof.GetPublicKey(prooftest.DeriveKey(name))
 	change, err := prooftest.ApproveAction(membership, proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: 1, Nodes: nodes}})
 	require.NoError(t, err)
 	changeHeight := ledgertest.CommitBatch(t, network.Log, change).Header.Height

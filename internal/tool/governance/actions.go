@@ -73,7 +73,7 @@ func BuildForkRecovery(state *MembershipState, arguments []string) (proof.Config
 }
 
 // listProposalNodeIDs returns count unused IDs for the nodes of a proposal. They leave room for the IDs that parties
-// take with `key add` while the proposal awaits its approvals.
+// take with `key add`, before format version 4, while the proposal awaits its approvals.
 func listProposalNodeIDs(membership *proof.Membership, count int) []proof.NodeID {
 	const skippedIDCount = 1000
 	return membership.ListUnusedNodeIDs(skippedIDCount + count)[skippedIDCount:]

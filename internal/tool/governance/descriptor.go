@@ -101,7 +101,7 @@ func (descriptor *Descriptor) verifyEntry(membership *proof.Membership) error {
 		}
 	}
 	for _, described := range descriptor.Nodes {
-		actual, _ := membership.FindNodeByName(described.Name)
+		actual, _ := membership.FindNodeByKey(described.PublicKey)
 		if expected := described.buildNode(actual.ID, party.ID); actual != expected {
 			return fmt.Errorf("node %q: expected %+v, actual %+v", described.Name, expected, actual)
 		}

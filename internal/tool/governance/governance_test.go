@@ -134,11 +134,12 @@ func TestRotationResumesAfterEachFileStep(t *testing.T) {
 		require.NoError(t, err)
 		admin := PartyAdmin{config, adminKey}
 
-		expected, err := GenerateKey(config.KeyFile + nextKeySuffix)
+		nextKey, err := secretfile.GenerateKey(config.KeyFile + nextKeySuffix)
 		require.NoError(t, err)
-		proposal, err := admin.proposeNodes(&MembershipState{Membership: old.InitialMembership}, func(party *proof.Party) error {
+		expected := proof.GetPublicKey(nextKey)
+		proposal, err := admin.proposeNodes(&MembershipState{Membership: old.InitialMembership}, func(party *proof.Party) (*proof.Signature, error) {
 			party.Nodes[0].PublicKey = expected
-			return nil
+			return new(proof.ProvePossession(nextKey, party.Name)), nil
 		})
 		require.NoError(t, err)
 		require.NoError(t, ReplaceDocument(config.GetMembershipPath(), nodeconfig.NewMembershipFile([]*proof.ConfigChange{&proposal.Change})))

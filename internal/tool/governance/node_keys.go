@@ -63,30 +63,39 @@ type PartyAdmin struct {
 	AdminKey ed25519.PrivateKey
 }
 
-// proposeNodes returns the approved change to the party's nodes that edit makes on a copy of them.
-func (admin PartyAdmin) proposeNodes(state *MembershipState, edit func(party *proof.Party) error) (*Proposal, error) {
+// proposeNodes returns the approved change to the party's nodes that edit makes on a copy of them. edit
+// adds at most one key, and returns the possession proof for it, or nil.
+func (admin PartyAdmin) proposeNodes(state *MembershipState, edit func(party *proof.Party) (*proof.Signature, error)) (*Proposal, error) {
 	party, err := findAdministeredParty(state.Membership, admin.AdminKey)
 	if err != nil {
 		return nil, err
 	}
 	party.Nodes = slices.Clone(party.Nodes)
-	if err := edit(&party); err != nil {
+	possessionProof, err := edit(&party)
+	if err != nil {
 		return nil, err
 	}
-	proposal, err := NewProposal(state, proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: party.ID, Nodes: party.Nodes}})
+	change := &proof.PartyNodes{Party: party.ID, Nodes: party.Nodes}
+	if len(state.Membership.ListUnprovenNodes(change)) > 0 {
+		if possessionProof == nil {
+			return nil, fmt.Errorf("format version=%d needs --possession-proof, which `vinterdb key generate FILE --party %s` prints", state.Membership.FormatVersion, party.Name)
+		}
+		change.PossessionProofs = []proof.Signature{*possessionProof}
+	}
+	proposal, err := NewProposal(state, proof.ConfigAction{SetPartyNodes: change})
 	if err != nil {
 		return nil, err
 	}
 	return proposal, proposal.Approve(admin.AdminKey)
 }
 
-func (admin PartyAdmin) submitNodes(ctx context.Context, edit func(*MembershipState, *proof.Party) error) (height proof.Height, err error) {
+func (admin PartyAdmin) submitNodes(ctx context.Context, edit func(*MembershipState, *proof.Party) (*proof.Signature, error)) (height proof.Height, err error) {
 	err = retryUntilTimeout(ctx, isOutdatedStateError, func() error {
 		state, err := FetchMembershipState(ctx, admin.Config)
 		if err != nil {
 			return err
 		}
-		proposal, err := admin.proposeNodes(state, func(party *proof.Party) error { return edit(state, party) })
+		proposal, err := admin.proposeNodes(state, func(party *proof.Party) (*proof.Signature, error) { return edit(state, party) })
 		if err != nil {
 			return err
 		}
@@ -113,23 +122,23 @@ func (admin PartyAdmin) RevokeNode(ctx context.Context, name string) (proof.Heig
 	if identity.Self.Name == name {
 		return 0, fmt.Errorf("node %s cannot confirm its own revocation; use the configuration of another node", name)
 	}
-	return admin.submitNodes(ctx, func(_ *MembershipState, party *proof.Party) error {
+	return admin.submitNodes(ctx, func(_ *MembershipState, party *proof.Party) (*proof.Signature, error) {
 		index, err := findNodeIndex(party, name)
 		if err == nil {
 			party.Nodes = slices.Delete(party.Nodes, index, index+1)
 		}
-		return err
+		return nil, err
 	})
 }
 
-// AddNode adds a node, for example in place of a revoked one.
-func (admin PartyAdmin) AddNode(ctx context.Context, added NodeDescriptor) (proof.Height, error) {
+// AddNode adds a node, for example in place of a revoked one. Before format version 4, possessionProof may be nil.
+func (admin PartyAdmin) AddNode(ctx context.Context, added NodeDescriptor, possessionProof *proof.Signature) (proof.Height, error) {
 	if _, err := parsePort(added.Address); err != nil {
 		return 0, err
 	}
-	return admin.submitNodes(ctx, func(state *MembershipState, party *proof.Party) error {
-		party.Nodes = append(party.Nodes, added.buildNode(state.Membership.ListUnusedNodeIDs(1)[0], party.ID))
-		return nil
+	return admin.submitNodes(ctx, func(state *MembershipState, party *proof.Party) (*proof.Signature, error) {
+		party.Nodes = append(party.Nodes, added.buildNode(state.Membership.FindUnusedPartyNodeID(party.ID), party.ID))
+		return possessionProof, nil
 	})
 }
 
@@ -226,12 +235,12 @@ func (admin PartyAdmin) registerNextKey(ctx context.Context, nextKey ed25519.Pri
 	if _, isOrdered := state.Membership.FindNodeByKey(nextPublicKey); isOrdered {
 		return ReplaceDocument(config.GetMembershipPath()+nextKeySuffix, nodeconfig.NewMembershipFile(state.Changes))
 	}
-	proposal, err := admin.proposeNodes(state, func(party *proof.Party) error {
+	proposal, err := admin.proposeNodes(state, func(party *proof.Party) (*proof.Signature, error) {
 		index, err := findNodeIndex(party, identity.Self.Name)
 		if err == nil {
 			party.Nodes[index].PublicKey = nextPublicKey
 		}
-		return err
+		return new(proof.ProvePossession(nextKey, party.Name)), err
 	})
 	if err != nil {
 		return err

@@ -74,7 +74,7 @@ func initOrganization(directory string, descriptor Descriptor, deployment Deploy
 	secretNames := []string{tokenFileName}
 	if !descriptor.isLogNode() {
 		secretNames = append(secretNames, partySecretFileName, passwordFileName)
-		descriptor.AdminKey, err = GenerateKey(filepath.Join(directory, AdminKeyFileName))
+		descriptor.AdminKey, err = generateKey(filepath.Join(directory, AdminKeyFileName))
 		if err != nil {
 			return err
 		}
@@ -86,7 +86,7 @@ func initOrganization(directory string, descriptor Descriptor, deployment Deploy
 	}
 	for index, config := range configs {
 		described := &descriptor.Nodes[index]
-		described.PublicKey, err = GenerateKey(filepath.Join(directory, config.KeyFile))
+		described.PublicKey, err = generateKey(filepath.Join(directory, config.KeyFile))
 		if err != nil {
 			return err
 		}
@@ -102,8 +102,8 @@ func initOrganization(directory string, descriptor Descriptor, deployment Deploy
 	return CreateDocument(filepath.Join(directory, DescriptorFileName), descriptor)
 }
 
-// GenerateKey writes a new private key to path, which must not exist.
-func GenerateKey(path string) (proof.PublicKey, error) {
+// generateKey writes a new private key to path, which must not exist.
+func generateKey(path string) (proof.PublicKey, error) {
 	privateKey, err := secretfile.GenerateKey(path)
 	if err != nil {
 		return proof.PublicKey{}, err
