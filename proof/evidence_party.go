@@ -50,6 +50,10 @@ type WrongOutcomeEvidence struct {
 }
 
 func (evidence *WrongOutcomeEvidence) verify(trust *Trust) (*Finding, error) {
+	// An omitted change would seem to be outside the ledger.
+	if evidence.Statement.KeyChangesAfter != (Hash{}) {
+		return nil, NewInvalidError(`the statement of this evidence must not have the member "key_changes_after"`)
+	}
 	receipt, err := evidence.Receipt.Verify(trust)
 	if err != nil {
 		return nil, fmt.Errorf("receipt: %w", err)

@@ -160,7 +160,7 @@ func (membership *Membership) deriveNext(change *ConfigChange, allowsGaps bool) 
 	next.Parties = slices.Clone(membership.Parties)
 	proposalHash := change.ProposalHash()
 	next.Sequence++
-	next.Hash = merkle.HashWithPrefix(prefixMembership, slices.Concat(membership.Hash[:], proposalHash[:]))
+	next.Hash = extendMembershipHash(membership.Hash, proposalHash)
 	if own != nil {
 		next.partySequences = maps.Clone(membership.partySequences)
 		next.partySequences[own.Party] = sequence
@@ -174,6 +174,10 @@ func (membership *Membership) deriveNext(change *ConfigChange, allowsGaps bool) 
 		return nil, err
 	}
 	return &next, next.retireNodes(membership)
+}
+
+func extendMembershipHash(hash, proposalHash Hash) Hash {
+	return merkle.HashWithPrefix(prefixMembership, slices.Concat(hash[:], proposalHash[:]))
 }
 
 // retireNodes records the IDs that previous has and this membership lacks.

@@ -9,16 +9,18 @@ import (
 // keys of some signers. It holds a prefix of the quorum's chain and any SetPartyNodes changes.
 type KeyChanges []ConfigChange
 
-// CheckpointProof is a Checkpoint that the genesis file alone can verify.
+// CheckpointProof is a Checkpoint that the genesis file alone can verify, unless KeyChangesAfter is set.
 type CheckpointProof struct {
 	Checkpoint
-	KeyChanges KeyChanges `json:"key_changes,omitempty"`
+	KeyChangesAfter Hash       `json:"key_changes_after,omitzero"`
+	KeyChanges      KeyChanges `json:"key_changes,omitempty"`
 }
 
-// StatementProof is a QuorumStatement that the genesis file alone can verify.
+// StatementProof is a QuorumStatement that the genesis file alone can verify, unless KeyChangesAfter is set.
 type StatementProof struct {
 	QuorumStatement
-	KeyChanges KeyChanges `json:"key_changes,omitempty"`
+	KeyChangesAfter Hash       `json:"key_changes_after,omitzero"`
+	KeyChanges      KeyChanges `json:"key_changes,omitempty"`
 }
 
 // ProveCheckpoint keeps a majority of the signatures of a verified checkpoint and adds the key
@@ -27,7 +29,7 @@ func (history *MembershipHistory) ProveCheckpoint(checkpoint Checkpoint) Checkpo
 	count := history.countChangesBelow(checkpoint.Height)
 	target := history.getMembership(count)
 	checkpoint.Signatures = checkpoint.Signatures[:min(len(checkpoint.Signatures), target.Majority())]
-	return CheckpointProof{checkpoint, history.selectKeyChanges(count, checkpoint.Signatures, func(membership *Membership) bool {
+	return CheckpointProof{checkpoint, Hash{}, history.selectKeyChanges(count, checkpoint.Signatures, func(membership *Membership) bool {
 		return membership.Epoch == target.Epoch
 	})}
 }
@@ -46,7 +48,7 @@ func (history *MembershipHistory) ProveForeignCheckpoint(checkpoint Checkpoint) 
 			}
 		}
 		if target := history.getMembership(count); checkpoint.Verify(target) == nil {
-			return CheckpointProof{checkpoint, history.selectKeyChanges(count, nil, func(*Membership) bool { return false })}, nil
+			return CheckpointProof{checkpoint, Hash{}, history.selectKeyChanges(count, nil, func(*Membership) bool { return false })}, nil
 		}
 	}
 	return CheckpointProof{}, err
@@ -58,7 +60,7 @@ func (history *MembershipHistory) ProveStatement(statement QuorumStatement) Stat
 	count := history.countChangesBelow(statement.LastHeight)
 	target := history.getMembership(count)
 	statement.Signatures = statement.Signatures[:min(len(statement.Signatures), target.Quorum())]
-	return StatementProof{statement, history.selectKeyChanges(count, statement.Signatures, func(membership *Membership) bool {
+	return StatementProof{statement, Hash{}, history.selectKeyChanges(count, statement.Signatures, func(membership *Membership) bool {
 		return membership.Epoch == target.Epoch && membership.Quorum() == target.Quorum()
 	})}
 }

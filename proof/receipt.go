@@ -62,7 +62,8 @@ type ReceiptBatch struct {
 // an outcome. A false attestation is evidence against its signer.
 type Attestation struct {
 	NodeSignature
-	KeyChanges KeyChanges `json:"key_changes,omitempty"`
+	KeyChangesAfter Hash       `json:"key_changes_after,omitzero"`
+	KeyChanges      KeyChanges `json:"key_changes,omitempty"`
 }
 
 // CountersignedResult links a header and its ResultLeaf to a quorum statement.
@@ -176,7 +177,7 @@ func (batch *ReceiptBatch) verifyAttestation(trust *Trust, covering *Membership,
 		verified.AttesterParty = party.Name
 		return err
 	}
-	membership, err := trust.ResolveKeys(batch.Attestation.KeyChanges)
+	membership, err := trust.resolveKeysAfter(batch.Attestation.KeyChangesAfter, batch.Attestation.KeyChanges)
 	if err != nil {
 		return err
 	}

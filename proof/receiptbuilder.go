@@ -122,7 +122,7 @@ func (source *ReceiptSource) attestResult(result ResultLeaf) (*Attestation, erro
 		node, _ := source.History.At(height).FindNode(source.Node)
 		if node.Role == RoleReplica && node.PublicKey == GetPublicKey(source.PrivateKey) {
 			signature := signMessage(source.PrivateKey, buildAttestationMessage(source.History.Latest(), &source.Header, result))
-			return &Attestation{NodeSignature{node.ID, signature}, source.History.ProveNodeKey(height, node.ID)}, nil
+			return &Attestation{NodeSignature{node.ID, signature}, Hash{}, source.History.ProveNodeKey(height, node.ID)}, nil
 		}
 	}
 	return nil, fmt.Errorf("the outcome is not countersigned yet, and the key of node=%d is not a replica's key", source.Node)

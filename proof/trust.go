@@ -9,6 +9,9 @@ type Trust struct {
 	// pinned is the membership at pinnedStatement, or nil.
 	pinned          *Membership
 	pinnedStatement Statement
+	// pinnedChanges lead to pinned, and pinnedHashes has the Membership.Hash after each of them.
+	pinnedChanges KeyChanges
+	pinnedHashes  []Hash
 
 	memberships verificationCache[Membership]
 	checkpoints verificationCache[Membership]
@@ -38,7 +41,15 @@ func (trust *Trust) Pin(document *StatementDocument) (*Trust, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Trust{genesis: trust.genesis, pinned: membership, pinnedStatement: document.Statement.Statement}, nil
+	statement := &document.Statement
+	pinning := &Trust{genesis: trust.genesis, pinned: membership, pinnedStatement: statement.Statement}
+	pinning.pinnedChanges, err = trust.ExpandKeyChanges(statement.KeyChangesAfter, statement.KeyChanges)
+	hash := trust.genesis.Hash
+	for index := range pinning.pinnedChanges {
+		hash = extendMembershipHash(hash, pinning.pinnedChanges[index].ProposalHash())
+		pinning.pinnedHashes = append(pinning.pinnedHashes, hash)
+	}
+	return pinning, err
 }
 
 // VerifyEnvelope checks the type, version and network of a document.
@@ -83,7 +94,7 @@ func (trust *Trust) ResolveKeys(changes KeyChanges) (*Membership, error) {
 // VerifyCheckpoint checks a checkpoint against the genesis file, regardless of a pin, and returns
 // the result of ResolveKeys.
 func (trust *Trust) VerifyCheckpoint(checkpoint *CheckpointProof) (*Membership, error) {
-	membership, err := trust.ResolveKeys(checkpoint.KeyChanges)
+	membership, err := trust.resolveKeysAfter(checkpoint.KeyChangesAfter, checkpoint.KeyChanges)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +115,7 @@ func (trust *Trust) verifyPinnedCheckpoint(checkpoint *CheckpointProof) (*Member
 // VerifyStatement checks a statement against the genesis file and the pin, and returns the result
 // of ResolveKeys.
 func (trust *Trust) VerifyStatement(statement *StatementProof) (*Membership, error) {
-	membership, err := trust.ResolveKeys(statement.KeyChanges)
+	membership, err := trust.resolveKeysAfter(statement.KeyChangesAfter, statement.KeyChanges)
 	if err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ func newRootCommand() *cobra.Command {
 	session.options.AddFlags(&flags)
 	root.PersistentFlags().AddGoFlagSet(&flags)
 	root.AddCommand(session.newVerifyCommand(), session.newProveCommand(), session.newChangesCommand(), session.newTablesCommand(), session.newTransactionsCommand(),
-		session.newExportCommand(), session.newStatementCommand(), session.newReplayCommand())
+		session.newExportCommand(), session.newStatementCommand(), session.newShortenCommand(), session.newReplayCommand())
 	return root
 }
 

@@ -123,7 +123,12 @@ func (builder *builder) proveAnchor(documentType proof.DocumentType, version uin
 	}) {
 		proven.Statement = memberships.ProveMembership(builder.statement)
 	}
+	builder.omitTrustedChanges(&proven.Statement)
 	return proven
+}
+
+func (builder *builder) omitTrustedChanges(statement *proof.StatementProof) {
+	statement.KeyChangesAfter, statement.KeyChanges = builder.Ledger.Membership().OmitKeyChanges(builder.query.KeyChangesAfter, statement.LastHeight, statement.KeyChanges)
 }
 
 // proveSubject returns a nil schema after an error.

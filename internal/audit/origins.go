@@ -52,7 +52,10 @@ func (builder *builder) proveBatch(batch *proof.Batch, positions []proof.Positio
 			})
 			current, currentTree = &batchProof.Submissions[len(batchProof.Submissions)-1], merkle.NewTree(submission.TransactionHashes)
 			builder.chargeBytes(fixedBytes, len(current.Path))
-			builder.setKeyChanges(current, builder.Ledger.Membership().ProveNodeKey(batch.Header.Height, submission.Node), position)
+			memberships, height := builder.Ledger.Membership(), batch.Header.Height
+			var changes proof.KeyChanges
+			current.KeyChangesAfter, changes = memberships.OmitKeyChanges(builder.query.KeyChangesAfter, height, memberships.ProveNodeKey(height, submission.Node))
+			builder.setKeyChanges(current, changes, position)
 		}
 		transaction := claim.TransactionProof{
 			Position: position, Index: uint32(transactionIndex), TransactionSummary: submission.Transactions[transactionIndex].Summarize(),

@@ -45,6 +45,8 @@ type Query struct {
 	Part claim.Part `json:"part,omitzero"`
 	// Disclose adds the confidential values that the party can read to a proof of rows or changes, or to an export. Grant must have its scope.
 	Disclose bool `json:"disclose,omitempty"`
+	// KeyChangesAfter is the membership hash of the auditor's trusted statement. A proof then omits the key changes up to it.
+	KeyChangesAfter proof.Hash `json:"key_changes_after,omitzero"`
 	// Party restricts a query for transactions to those of one party.
 	Party string `json:"party,omitempty"`
 	// StatementHeight and CheckpointHeight tie the streams of a replay to the roots in its ReplayPlan.

@@ -19,6 +19,7 @@ func (prover *Prover) ProveTransactions(ctx context.Context, query Query) (*clai
 		}
 		document := &claim.TransactionsDocument{Anchor: builder.proveAnchor(claim.TypeTransactions, 2), RangeStart: start, Party: query.Party}
 		document.Statement = memberships.ProveMembership(builder.statement)
+		builder.omitTrustedChanges(&document.Statement)
 		for height := start.FromHeight; height <= document.Height && builder.err == nil; height++ {
 			document.Batches = append(document.Batches, builder.proveAllTransactions(height))
 		}

@@ -51,8 +51,9 @@ type VerifiedAnchor struct {
 	Time *proof.Timestamp
 
 	catalog proof.TableSummary
-	// membership has the keys that signed Statement.
+	// membership has the keys that signed Statement, and keyChanges lead to it from the genesis file.
 	membership *proof.Membership
+	keyChanges proof.KeyChanges
 }
 
 func (anchor *Anchor) verifyAnchor(trust *proof.Trust, expectedType proof.DocumentType, expectedVersion uint32) (*VerifiedAnchor, error) {
@@ -63,7 +64,8 @@ func (anchor *Anchor) verifyAnchor(trust *proof.Trust, expectedType proof.Docume
 		return nil, proof.NewInvalidError("expected a document of version=%d, actual %d", expectedVersion, anchor.Version)
 	}
 	membership, err := trust.VerifyStatement(&anchor.Statement)
-	if err != nil {
+	keyChanges, expansionErr := trust.ExpandKeyChanges(anchor.Statement.KeyChangesAfter, anchor.Statement.KeyChanges)
+	if err := cmp.Or(err, expansionErr); err != nil {
 		return nil, err
 	}
 	statement, header := &anchor.Statement.Statement, &anchor.Batch.Header
@@ -81,7 +83,7 @@ func (anchor *Anchor) verifyAnchor(trust *proof.Trust, expectedType proof.Docume
 	}
 	verified := &VerifiedAnchor{
 		Statement: *statement, SigningParties: membership.ListSigningParties(anchor.Statement.Signatures),
-		PartyNames: trust.ListPartyNames(anchor.Statement.KeyChanges), Header: *header, catalog: catalog, membership: membership,
+		PartyNames: trust.ListPartyNames(keyChanges), Header: *header, catalog: catalog, membership: membership, keyChanges: keyChanges,
 	}
 	if anchor.Time != nil {
 		verified.Time = new(anchor.Time.Timestamp)

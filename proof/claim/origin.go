@@ -20,8 +20,10 @@ type BatchProof struct {
 type SubmissionProof struct {
 	Index uint32 `json:"index"`
 	proof.SubmissionSummary
-	Path       []proof.Hash     `json:"path,omitempty"`
-	KeyChanges proof.KeyChanges `json:"key_changes,omitempty"`
+	Path []proof.Hash `json:"path,omitempty"`
+	// KeyChangesAfter also applies to the changes of KeyChangesOf.
+	KeyChangesAfter proof.Hash       `json:"key_changes_after,omitzero"`
+	KeyChanges      proof.KeyChanges `json:"key_changes,omitempty"`
 	// KeyChangesOf replaces KeyChanges with those of the earlier submission whose Transactions start at this position.
 	KeyChangesOf proof.Position     `json:"key_changes_of,omitempty"`
 	Transactions []TransactionProof `json:"transactions"`
@@ -150,11 +152,15 @@ func (submission *SubmissionProof) verify(trust *proof.Trust, covering *proof.Me
 	if err := header.VerifySubmission(submission.Index, &submission.SubmissionSummary, submission.Path); err != nil {
 		return err
 	}
-	node, party, err := trust.VerifySubmission(&submission.SubmissionSummary, header.Epoch, submission.KeyChanges, covering)
+	keyChanges, err := trust.ExpandKeyChanges(submission.KeyChangesAfter, submission.KeyChanges)
 	if err != nil {
 		return err
 	}
-	hasImposedKey := slices.Contains(trust.ListPartiesWithImposedKeys(submission.KeyChanges), party.Name)
+	node, party, err := trust.VerifySubmission(&submission.SubmissionSummary, header.Epoch, keyChanges, covering)
+	if err != nil {
+		return err
+	}
+	hasImposedKey := slices.Contains(trust.ListPartiesWithImposedKeys(keyChanges), party.Name)
 	for _, transaction := range submission.Transactions {
 		if transaction.Party != party.ID {
 			return proof.NewInvalidError("transaction at position=%d: expected party=%d, actual %d", transaction.Position, party.ID, transaction.Party)

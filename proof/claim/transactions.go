@@ -69,7 +69,7 @@ func (document *TransactionsDocument) Verify(trust *proof.Trust) (*VerifiedTrans
 		}
 	}
 	// The document proves neither the signing nodes nor the heights of key changes, so all of a party's transactions are marked.
-	imposedNames := trust.ListPartiesWithImposedKeys(document.Statement.KeyChanges)
+	imposedNames := trust.ListPartiesWithImposedKeys(anchor.keyChanges)
 	for index := range verified.Transactions {
 		verified.Transactions[index].HasImposedKey = slices.Contains(imposedNames, verified.Transactions[index].Party)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/role/ordering"
 	"github.com/vinterhall/vinterdb/internal/tool/governance"
@@ -179,9 +180,12 @@ func (s *simulation) installAnchor(through *machine, target governance.AnchorTar
 	s.t.Helper()
 	s.LogEvent("installing an anchor at %s", through.Name)
 	_, err := governance.PartyAdmin{Config: through.getOperatorConfig(), AdminKey: s.loadAdminKey(through.Party)}.InstallAnchor(s.t.Context(), target, abandoned)
-	if !errors.Is(err, governance.ErrNotRestarted) || s.IsRunning(through.Name) { // A machine without power refuses no connection.
-		require.NoError(s.t, err)
+	if errors.Is(err, governance.ErrNotRestarted) && !s.IsRunning(through.Name) {
+		// The machine has lost its power with the party's only anchor, so the siblings stop for the other parties' quorum.
+		s.expectAlarms(alarmstore.KindConflictingRecovery)
+		return
 	}
+	require.NoError(s.t, err)
 }
 
 func (s *simulation) getAnchorTarget(recovery logRecovery) governance.AnchorTarget {

@@ -137,6 +137,21 @@ func TestTrustedStatementRejectsRetiredKeys(t *testing.T) {
 	}
 }
 
+func TestShortDocumentsNeedATrustedStatement(t *testing.T) {
+	genesisPath, receiptPath := getVectorPath(t, "v4/genesis"), filepath.Join(t.TempDir(), "receipt.json")
+	pin := []string{"--trusted-statement", getVectorPath(t, "v4/valid/statement")}
+	clustertest.RunSuccessfully(t, "vinterdb-audit", append(pin, "shorten", getVectorPath(t, "v4/valid/receipt-later-branch"), "--genesis", genesisPath, "--output", receiptPath)...)
+	for _, path := range []string{receiptPath, getVectorPath(t, "v4/invalid/row-without-trusted-changes")} {
+		for expectedExitCode, flags := range map[int][]string{cli.ExitSuccess: pin, cli.ExitCheckFailed: nil} {
+			arguments := append([]string{genesisPath, path}, flags...)
+			for _, result := range []clustertest.CommandResult{runJavaScriptVerifier(t, arguments...), clustertest.RunCommand(t, "vinterdb-verify", append([]string{"--genesis"}, arguments...)...)} {
+				require.Equal(t, expectedExitCode, result.ExitCode, "%s: %s", path, result.Stderr)
+				require.Equal(t, flags == nil, strings.Contains(result.Stderr, "omits the key changes"), result.Stderr)
+			}
+		}
+	}
+}
+
 func TestReencodedReceiptIsNoForgery(t *testing.T) {
 	content, err := os.ReadFile(getVectorPath(t, "valid/receipt-committed"))
 	require.NoError(t, err)

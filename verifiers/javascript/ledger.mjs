@@ -5,7 +5,7 @@ import { CheckpointPayload, Header, ResultLeaf, StatementPayload } from './struc
 
 /** Verifies that a majority of the log nodes signed `checkpoint`, and returns the size and root of its log tree. */
 export function verifyCheckpoint(trust, checkpoint) {
-  trust.verifySigners(checkpoint.key_changes, (membership) => {
+  trust.verifySigners(checkpoint, (membership) => {
     checkEqual('checkpoint epoch', membership.epoch, checkpoint.epoch);
     const message = membership.encodeMessage('checkpoint', checkpoint.epoch, CheckpointPayload.encode(checkpoint));
     membership.verifyNodeSignatures('log', message, checkpoint.signatures, membership.majority);
@@ -15,7 +15,7 @@ export function verifyCheckpoint(trust, checkpoint) {
 
 /** Verifies that a quorum of parties signed `statement`, and returns the size and root of its log tree. */
 export function verifyStatement(trust, statement) {
-  trust.verifySigners(statement.key_changes, (membership) => {
+  trust.verifySigners(statement, (membership) => {
     const { first_height: firstHeight, last_height: lastHeight } = statement;
     checkEqual('statement epoch', membership.epoch, statement.epoch);
     check(1n <= firstHeight && firstHeight <= lastHeight, `invalid statement interval [${firstHeight}, ${lastHeight}]`);

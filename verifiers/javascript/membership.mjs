@@ -36,7 +36,7 @@ export class Membership {
     genesis.parties.forEach((party) => this.#admitParty(party));
     this.#replaceNodes(0n, genesis.log_nodes);
     this.#checkBounds();
-    keyChanges.forEach((change) => this.#applyChange(change));
+    keyChanges.forEach((change) => this.applyChange(change));
   }
 
   /** Applies those of `keyChanges` whose sequence this membership has not reached. */
@@ -44,11 +44,11 @@ export class Membership {
     for (const change of keyChanges) {
       const nodeChange = change.action.set_party_nodes;
       const sequence = nodeChange ? this.#parties.get(nodeChange.party)?.sequence : this.#sequence;
-      if (sequence !== undefined && change.sequence > sequence) this.#applyChange(change);
+      if (sequence !== undefined && change.sequence > sequence) this.applyChange(change);
     }
   }
 
-  #applyChange(change) {
+  applyChange(change) {
     this.#acceptProposal(change);
     this.#applyAction(change.action);
     this.#checkBounds();

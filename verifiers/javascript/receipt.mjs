@@ -49,9 +49,9 @@ export function verifyReceipt(trust, receipt) {
     return { ...report, countersigned_height: countersigned.statement.last_height };
   }
   // The attestation's own key changes may omit the changes of branch.
-  const message = trust.resolveKeys(receipt.checkpoint.key_changes)
+  const message = trust.resolveKeys(receipt.checkpoint)
     .encodeMessage('result', header.epoch, decodeHex(headerHash), ResultLeaf.encode(result));
-  trust.verifySigners(attestation.key_changes, (membership) => {
+  trust.verifySigners(attestation, (membership) => {
     membership.verifyNodeSignatures('replica', message, [attestation], 1);
   });
   return report;

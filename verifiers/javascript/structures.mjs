@@ -89,7 +89,7 @@ export const AbortFields = defineStructure({
 export const ResultLeaf = defineStructure({ height: uvarint, outcomes_root: hash, state_digest: hash });
 
 const Signature = defineStructure({ node: uvarint, signature });
-const signedFields = { epoch: uvarint, signatures: defineList(Signature), key_changes: keyChanges };
+const signedFields = { epoch: uvarint, signatures: defineList(Signature), key_changes_after: defineOptional(hash), key_changes: keyChanges };
 const documentFields = { type: string, version: uvarint, network_id: hash };
 const StatementProof = defineStructure({ ...StatementPayload.fields, ...signedFields });
 const HeaderProof = defineStructure({ header: Header, log_path: path });
@@ -104,7 +104,7 @@ export const Receipt = defineStructure({
   ...HeaderProof.fields,
   checkpoint: defineStructure({ ...CheckpointPayload.fields, ...signedFields }),
   state_digest: hash,
-  attestation: defineOptional(defineStructure({ ...Signature.fields, key_changes: keyChanges })),
+  attestation: defineOptional(defineStructure({ ...Signature.fields, key_changes_after: defineOptional(hash), key_changes: keyChanges })),
   countersigned: defineOptional(defineStructure({ statement: StatementProof, log_path: path, result_path: path })),
 });
 

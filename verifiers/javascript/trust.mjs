@@ -12,18 +12,26 @@ export class Trust {
     this.#pinnedStatement = pinnedStatement;
   }
 
-  /** Returns the membership after `keyChanges`. */
-  resolveKeys(keyChanges) {
-    return new Membership(this.#genesis, keyChanges);
+  /** Returns the membership after the key changes of `signed`, which may start within those of the pinned statement. */
+  resolveKeys({ key_changes_after: after, key_changes: keyChanges = [] }) {
+    if (after === undefined) return new Membership(this.#genesis, keyChanges);
+    const membership = new Membership(this.#genesis);
+    const isFound = (this.#pinnedStatement?.key_changes ?? []).some((change) => {
+      membership.applyChange(change);
+      return membership.hash === after;
+    });
+    check(isFound, `the document omits the key changes up to membership_hash=${after}; pin a trusted statement with that membership or a later one`);
+    keyChanges.forEach((change) => membership.applyChange(change));
+    return membership;
   }
 
-  /** Calls `verify` with the membership after `keyChanges`, and with the pinned one after those changes that are newer. */
-  verifySigners(keyChanges, verify) {
-    verify(this.resolveKeys(keyChanges));
+  /** Calls `verify` with the result of resolveKeys, and with the pinned one after those changes that are newer. */
+  verifySigners(signed, verify) {
+    verify(this.resolveKeys(signed));
     if (!this.#pinnedStatement) return;
     try {
       const membership = new Membership(this.#genesis, this.#pinnedStatement.key_changes);
-      membership.applyNewerChanges(keyChanges);
+      membership.applyNewerChanges(signed.key_changes);
       verify(membership);
     } catch (error) {
       if (!(error instanceof VerificationError)) throw error;

@@ -34,6 +34,7 @@ export class Verifier {
     checkEqual('document version', 1n, document.version);
     StatementDocument.validate(document, '$');
     const { statement } = document;
+    check(statement.key_changes_after === undefined, 'a trusted statement must not have key_changes_after');
     verifyStatement(this.#trust, statement);
     checkEqual('membership_hash', new Membership(this.#genesis, statement.key_changes).hash, statement.membership_hash);
     this.#trust = new Trust(this.#genesis, statement);

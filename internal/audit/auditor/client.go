@@ -30,6 +30,8 @@ func IsVerificationFailure(err error) bool {
 type Client struct {
 	// StallTimeout is apiclient.Client.StallTimeout.
 	StallTimeout time.Duration
+	// OmitsTrustedChanges requests proofs that lack the key changes of the pinned statement, and so verify only with a pin.
+	OmitsTrustedChanges bool
 
 	trust *proof.Trust
 	api   *apiclient.Client
@@ -41,7 +43,7 @@ func NewClient(trust *proof.Trust, options apiclient.Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{api.StallTimeout, trust, api}, nil
+	return &Client{StallTimeout: api.StallTimeout, trust: trust, api: api}, nil
 }
 
 // responseBody turns an error trailer into a read error.
@@ -88,6 +90,9 @@ type Answer struct {
 }
 
 func (client *Client) fetchAnswer(ctx context.Context, path string, query audit.Query, expectedType proof.DocumentType) (*Answer, error) {
+	if client.OmitsTrustedChanges {
+		query.KeyChangesAfter = client.trust.PinnedMembershipHash()
+	}
 	content, err := client.fetchJSON(ctx, path, query)
 	if err != nil {
 		return nil, err

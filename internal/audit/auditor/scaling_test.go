@@ -14,18 +14,19 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/audit/auditor"
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/merkle"
+	"github.com/vinterhall/vinterdb/proof/offline"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 var (
-	maxVersions   = flag.Int64("max-versions", 100_000, "largest version count of BenchmarkProofScaling")
-	batchVersions = flag.Int64("batch-versions", 1000, "versions per batch of BenchmarkProofScaling; 10000 loads faster")
+	maxVersions          = flag.Int64("max-versions", 100_000, "largest version count of BenchmarkProofScaling")
+	keepsAdmittedParties = flag.Bool("keep-admitted-parties", false, "let the network of TestShortDocumentsDoNotGrowWithAdmissions grow")
+	batchVersions        = flag.Int64("batch-versions", 1000, "versions per batch of BenchmarkProofScaling; 10000 loads faster")
 )
 
 const batchesPerInterval = 10
@@ -122,18 +123,64 @@ func BenchmarkProofScaling(b *testing.B) {
 	fmt.Printf("export of %d rows, verified and stored: %s\n", grown.rowCount, time.Since(start).Round(time.Millisecond))
 }
 
-func TestRowProofDoesNotGrowWithAdmissions(t *testing.T) {
+func TestShortDocumentsDoNotGrowWithAdmissions(t *testing.T) {
+	t.Parallel()
 	dispute := newDispute(t)
-	initialBytes := len(dispute.encodeProof(newKeyQuery(2, 5)))
-	for id := proof.PartyID(4); id < 16; id++ {
+	schema := dispute.GetOffersSchema()
+	var newest proof.QuorumStatement
+	// encodeDocuments returns a row proof, a change list and two receipts, which omit the key changes that trust pins.
+	encodeDocuments := func(trust *proof.Trust, height proof.Height, key int64) (documents [][]byte) {
+		rowQuery, changesQuery := newKeyQuery(2, 5), audit.Query{Table: offers, Key: []string{fmt.Sprint(key)}, FromHeight: height}
+		for _, query := range []audit.Query{rowQuery, changesQuery} {
+			query.KeyChangesAfter = trust.PinnedMembershipHash()
+			documents = append(documents, dispute.encodeProof(query))
+		}
+		for _, statement := range []*proof.QuorumStatement{nil, &newest} {
+			receipt, err := proof.ParseDocument[proof.Receipt](dispute.encodeReceipt(height, 0, statement))
+			require.NoError(t, err)
+			require.NoError(t, receipt.OmitTrustedChanges(trust))
+			documents = append(documents, encodeJSON(t, receipt))
+		}
+		return documents
+	}
+	insertOffer := func(key int64) (proof.Height, *proof.Trust) {
+		insert := replaytest.NewTransaction(1, dispute.NewBody(schema, replaytest.NewInsert(schema, audittest.NewOffer(key, 1, 100)...)))
+		height := dispute.AppendBatch(dispute.SignSubmission(dispute.GetReplica(1), insert)).Height
+		dispute.AppendBatch()
+		newest = dispute.Countersign()
+		pinned, err := dispute.Trust.Pin(proof.NewStatementDocument(dispute.History, newest))
+		require.NoError(t, err)
+		return height, pinned
+	}
+	height, earlier := insertOffer(10)
+	initial := encodeDocuments(dispute.Trust, height, 10)
+	for id := proof.PartyID(4); id < 104; id++ {
 		dispute.ApplyAction(proof.ConfigAction{AdmitParty: new(prooftest.NewParty(id, 10*proof.NodeID(id), 1))})
+		if *keepsAdmittedParties {
+			continue
+		}
 		dispute.ApplyAction(proof.ConfigAction{RemoveParty: new(id - 1)})
 	}
-	dispute.AppendBatch()
-	dispute.Countersign()
-	var violation error
-	if actualBytes := len(dispute.encodeProof(newKeyQuery(2, 5))); actualBytes > 2*initialBytes {
-		violation = fmt.Errorf("with an equal number of parties, the proof grew from %d to %d bytes", initialBytes, actualBytes)
+	nodes := []proof.Node{prooftest.NewNode(prooftest.GetPartyNodeID(1, 0), "added-replica", proof.RoleReplica, 1), dispute.Genesis.Parties[0].Nodes[1]}
+	dispute.ApplyAction(proof.ConfigAction{SetPartyNodes: &proof.PartyNodes{Party: 1, Nodes: nodes}})
+	height, pinned := insertOffer(11)
+	complete, short := encodeDocuments(dispute.Trust, height, 11), encodeDocuments(pinned, height, 11)
+	dispute.ApplyAction(proof.ConfigAction{SetLimits: new(dispute.History.Latest().Limits)})
+	_, later := insertOffer(12)
+
+	for index, document := range short {
+		t.Logf("%d bytes at first, %d after the admissions, %d without the trusted changes", len(initial[index]), len(complete[index]), len(document))
+		require.True(t, *keepsAdmittedParties || len(document) < 2*len(initial[index]))
+		expected, err := offline.VerifyDocument(pinned, complete[index])
+		require.NoError(t, err)
+		for _, trust := range []*proof.Trust{pinned, later} {
+			actual, err := offline.VerifyDocument(trust, document)
+			require.NoError(t, err)
+			require.Equal(t, expected.Height, actual.Height)
+		}
+		for _, trust := range []*proof.Trust{dispute.Trust, earlier} {
+			_, err := offline.VerifyDocument(trust, document)
+			require.ErrorContains(t, err, "omits the key changes up to membership_hash="+pinned.PinnedMembershipHash().String())
+		}
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/proofs-grow-with-admissions.md", violation)
 }

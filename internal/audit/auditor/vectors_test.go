@@ -152,6 +152,9 @@ func (writer *vectorWriter) addKeyChanges(receiptHeight proof.Height) {
 	writer.Countersign()
 	writer.addValid("changes-later-branch", writer.encodeProof(audit.Query{Table: offers, Key: []string{"12"}, FromHeight: 1}))
 	writer.addValid("row-key-changes", writer.encodeProof(newKeyQuery(2, 5)))
+	shortQuery := newKeyQuery(2, 5)
+	shortQuery.KeyChangesAfter = writer.History.Changes()[2].Membership.Hash
+	writer.addInvalid("row-without-trusted-changes", writer.encodeProof(shortQuery))
 	writer.addValid("statement", encodeJSON(writer.t, proof.NewStatementDocument(writer.History, statement)))
 	writer.addEdits(receipt, map[string]string{
 		"receipt-key-change-skipped": ".checkpoint.key_changes[1] removed", "receipt-key-change-no-quorum": ".checkpoint.key_changes[6].approvals[0] removed",
