@@ -27,7 +27,7 @@ func TestDemoSettlesDisputeAndProvesFork(t *testing.T) {
 	for _, expected := range []string{
 		"birch cost 41.50", "party2 set it to 48.00", "exactly 2 offers", "41.50 from party2", "43.00 from party3",
 		"39.00      refused by the table's rules", "5,000,000           refused by the table's rules", "have had 0 changes", "refused: it is confidential",
-		"Rejected: ", "all 6 nodes", "Refused: Error 1290",
+		"Rejected: ", "all 6 nodes", "Refused: Error 1290", "writes have resumed",
 	} {
 		require.Contains(t, string(output), expected)
 	}

@@ -1,4 +1,4 @@
-// Package demo runs a trade, a dispute and a forked log on a temporary network, and explains each step.
+// Package demo runs a trade, a dispute, a forked log and its recovery on a temporary network, and explains each step.
 // Every result that it prints comes from a verified document.
 package demo
 
@@ -74,6 +74,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 	for _, runStep := range []func(context.Context) error{
 		scenario.startNetwork, scenario.recordTrade, scenario.requestProofs, scenario.verifyProofsOffline, scenario.forkLog,
+		scenario.recoverFromFork,
 	} {
 		if err := runStep(ctx); err != nil {
 			return err

@@ -18,6 +18,7 @@ import (
 const (
 	evidenceFileName        = "evidence.json"
 	writeRefusedErrorNumber = 1290
+	priceUpdate             = "UPDATE prices SET unit_price = 50.00 WHERE id = 7"
 )
 
 func (scenario *scenario) forkLog(ctx context.Context) (err error) {
@@ -62,7 +63,7 @@ func (scenario *scenario) forkLog(ctx context.Context) (err error) {
 		return err
 	}
 
-	err = scenario.commitScript(ctx, supplier, "UPDATE prices SET unit_price = 50.00 WHERE id = 7")
+	err = scenario.commitScript(ctx, supplier, priceUpdate)
 	if actual := sqlclient.GetErrorNumber(err); actual != writeRefusedErrorNumber {
 		return errors.Join(fmt.Errorf("write after the fork: expected MySQL error %d, actual %d", writeRefusedErrorNumber, actual), err)
 	}
