@@ -56,8 +56,8 @@ type Dispatcher struct {
 	// workerEvents belongs to the one worker in pollAfterInterval.
 	workerEvents [maxEventsPerPoll]unix.EpollEvent
 	// pollerCount workers wait in pollUntilReady.
-	pollerCount     atomic.Int32
-	busyPollerLimit int
+	pollerCount                  atomic.Int32
+	busyPollerLimit, threadCount int
 }
 
 // NewDispatcher starts a Dispatcher.
@@ -70,6 +70,7 @@ func NewDispatcher() (*Dispatcher, error) {
 	modeErr := unix.SetNonblock(descriptor, true)
 	dispatcher := &Dispatcher{
 		notifier: os.NewFile(uintptr(descriptor), "epoll"), notifierDescriptor: descriptor, busyPollerLimit: computeBusyPollerLimit(runtime.GOMAXPROCS(0)),
+		threadCount: runtime.GOMAXPROCS(0),
 	}
 	raw, rawErr := dispatcher.notifier.SyscallConn()
 	// Setting a deadline fails unless the poller has accepted the file.

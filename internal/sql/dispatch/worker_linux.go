@@ -25,25 +25,40 @@ type worker struct {
 	predecessor, successor *worker
 	// timeSliceEnd passes from each worker to its successor.
 	timeSliceEnd time.Time
+	// spare, unless nil, is an idle coroutine whose stack is in this thread's cache.
+	spare *coroutine
 }
 
-// unlockAndStartTimeSlice wakes a worker if a socket is ready, unless one is about to run anyway.
+// countSocketsPerWorker returns how many ready sockets one worker serves without help.
+func (dispatcher *Dispatcher) countSocketsPerWorker() int {
+	return int(time.Duration(dispatcher.pollInterval.Load()) / typicalHandlerDuration)
+}
+
+// unlockAndStartTimeSlice wakes a worker if a socket is ready. With a poll interval, it wakes as many as the queue
+// needs at once, because each successor would leave its thread idle for about 50 µs.
 func (dispatcher *Dispatcher) unlockAndStartTimeSlice() {
-	if dispatcher.ready.countSockets() == 0 || dispatcher.wokenWorkerCount > 0 && dispatcher.pollInterval.Load() != 0 {
-		dispatcher.mutex.Unlock()
-		return
+	readyCount := dispatcher.ready.countSockets()
+	workerCount := min(readyCount, 1)
+	if socketsPerWorker := dispatcher.countSocketsPerWorker(); socketsPerWorker > 0 {
+		workerCount = min((readyCount+socketsPerWorker-1)/socketsPerWorker, dispatcher.threadCount) - dispatcher.wokenWorkerCount
 	}
-	first := dispatcher.takeIdleWorker()
-	now := time.Now()
-	first.timeSliceEnd = now.Add(min(max(now.Sub(dispatcher.handlerStart), minTimeSliceDuration), maxTimeSliceDuration))
+	var storage [8]*worker
+	woken := storage[:0]
+	for range workerCount {
+		idle, now := dispatcher.takeIdleWorker(), time.Now()
+		idle.timeSliceEnd = now.Add(min(max(now.Sub(dispatcher.handlerStart), minTimeSliceDuration), maxTimeSliceDuration))
+		woken = append(woken, idle)
+	}
 	dispatcher.mutex.Unlock()
-	first.wake <- struct{}{}
+	for _, idle := range woken {
+		idle.wake <- struct{}{}
+	}
 }
 
 // unlockAndWakeSuccessor ensures that current has a successor that has not run yet, if more sockets are ready than
 // current should serve alone.
 func (dispatcher *Dispatcher) unlockAndWakeSuccessor(current *worker) {
-	if dispatcher.ready.countSockets() <= int(time.Duration(dispatcher.pollInterval.Load())/typicalHandlerDuration) || current.successor != nil && current.successor.predecessor == current {
+	if dispatcher.ready.countSockets() <= dispatcher.countSocketsPerWorker() || current.successor != nil && current.successor.predecessor == current {
 		dispatcher.mutex.Unlock()
 		return
 	}
@@ -71,6 +86,9 @@ func (dispatcher *Dispatcher) runWorker(current *worker) {
 		current.predecessor = nil
 		dispatcher.wokenWorkerCount--
 		dispatcher.runReadySockets(current)
+		if current.spare != nil {
+			dispatcher.idleCoroutines, current.spare = append(dispatcher.idleCoroutines, current.spare), nil
+		}
 		isClosed = dispatcher.isClosed
 		if !isClosed {
 			dispatcher.idleWorkers = append(dispatcher.idleWorkers, current)
@@ -97,13 +115,18 @@ func (dispatcher *Dispatcher) runReadySockets(current *worker) {
 		socket, isOverdue := dispatcher.ready.takeSocket(now)
 		running := socket.parked
 		if socket.parked = nil; running == nil {
-			running = dispatcher.takeIdleCoroutine()
+			running, current.spare = current.spare, nil
+			if running == nil {
+				running = dispatcher.takeIdleCoroutine()
+			}
 			running.socket, running.isOverdue = socket, isOverdue
 		}
 		dispatcher.unlockAndWakeSuccessor(current)
 		isParked := running.runUntilParked(now)
 		dispatcher.mutex.Lock()
-		if !isParked {
+		if !isParked && current.spare == nil {
+			current.spare = running
+		} else if !isParked {
 			dispatcher.idleCoroutines = append(dispatcher.idleCoroutines, running)
 		}
 	}
