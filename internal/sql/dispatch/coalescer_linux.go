@@ -27,17 +27,21 @@ type coalescer struct {
 	periodStart    time.Time
 	requestCount   int
 	parkedDuration time.Duration
+	// initialQueueDelay is readyQueue.totalDelay at periodStart.
+	initialQueueDelay time.Duration
 }
 
 // computeInterval returns a new interval once per period. It is 0 if each request should be served at once.
-func (coalescer *coalescer) computeInterval(now time.Time) (interval time.Duration, isNew bool) {
+func (coalescer *coalescer) computeInterval(now time.Time, totalQueueDelay time.Duration) (interval time.Duration, isNew bool) {
 	elapsed, requestCount := now.Sub(coalescer.periodStart), time.Duration(max(coalescer.requestCount, 1))
 	if elapsed < coalescingPeriod {
 		return 0, false
 	}
 	interval = min(coalescer.parkedDuration/requestCount/waitDivisor, maxPollInterval)
-	coalescer.periodStart, coalescer.requestCount, coalescer.parkedDuration = now, 0, 0
-	if interval < minPollInterval || interval < minRequestsPerPoll*elapsed/requestCount {
+	// Requests that wait for a core form groups anyway, and a timer would only leave threads idle.
+	isSaturated := (totalQueueDelay-coalescer.initialQueueDelay)/requestCount > interval
+	coalescer.periodStart, coalescer.requestCount, coalescer.parkedDuration, coalescer.initialQueueDelay = now, 0, 0, totalQueueDelay
+	if isSaturated || interval < minPollInterval || interval < minRequestsPerPoll*elapsed/requestCount {
 		return 0, true
 	}
 	return interval, true

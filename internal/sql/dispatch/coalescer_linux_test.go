@@ -13,20 +13,21 @@ import (
 
 func TestPollIntervalFollowsTheParkedTime(t *testing.T) {
 	for name, test := range map[string]struct {
-		requestCount             int
-		meanParkedTime, expected time.Duration
+		requestCount                             int
+		meanParkedTime, meanQueueDelay, expected time.Duration
 	}{
-		"short transactions at a distant log": {1300, 8 * time.Millisecond, 500 * time.Microsecond},
-		"stalled log":                         {1300, time.Second, maxPollInterval},
-		"long transactions":                   {1300, time.Millisecond, 0},
-		"few requests":                        {100, 8 * time.Millisecond, 0},
-		"no request":                          {0, 0, 0},
+		"short transactions at a distant log": {1300, 8 * time.Millisecond, 200 * time.Microsecond, 500 * time.Microsecond},
+		"saturated node":                      {1300, 8 * time.Millisecond, time.Millisecond, 0},
+		"stalled log":                         {1300, time.Second, 0, maxPollInterval},
+		"long transactions":                   {1300, time.Millisecond, 0, 0},
+		"few requests":                        {100, 8 * time.Millisecond, 0, 0},
+		"no request":                          {0, 0, 0, 0},
 	} {
 		start := time.Now()
 		measured := coalescer{periodStart: start, requestCount: test.requestCount, parkedDuration: time.Duration(test.requestCount) * test.meanParkedTime}
-		_, isNew := measured.computeInterval(start.Add(coalescingPeriod - 1))
+		_, isNew := measured.computeInterval(start.Add(coalescingPeriod-1), 0)
 		require.False(t, isNew, name)
-		actual, isNew := measured.computeInterval(start.Add(coalescingPeriod))
+		actual, isNew := measured.computeInterval(start.Add(coalescingPeriod), time.Duration(test.requestCount)*test.meanQueueDelay)
 		require.True(t, isNew, name)
 		require.Equal(t, test.expected, actual, name)
 	}

@@ -56,8 +56,8 @@ type Dispatcher struct {
 	// workerEvents belongs to the one worker in pollAfterInterval.
 	workerEvents [maxEventsPerPoll]unix.EpollEvent
 	// pollerCount workers wait in pollUntilReady.
-	pollerCount                  atomic.Int32
-	busyPollerLimit, threadCount int
+	pollerCount     atomic.Int32
+	busyPollerLimit int
 }
 
 // NewDispatcher starts a Dispatcher.
@@ -70,7 +70,6 @@ func NewDispatcher() (*Dispatcher, error) {
 	modeErr := unix.SetNonblock(descriptor, true)
 	dispatcher := &Dispatcher{
 		notifier: os.NewFile(uintptr(descriptor), "epoll"), notifierDescriptor: descriptor, busyPollerLimit: computeBusyPollerLimit(runtime.GOMAXPROCS(0)),
-		threadCount: runtime.GOMAXPROCS(0),
 	}
 	raw, rawErr := dispatcher.notifier.SyscallConn()
 	// Setting a deadline fails unless the poller has accepted the file.
@@ -177,7 +176,7 @@ func (dispatcher *Dispatcher) deliverEvents(events []unix.EpollEvent) {
 			dispatcher.coalescer.requestCount++
 		}
 	}
-	if interval, isNew := dispatcher.coalescer.computeInterval(now); isNew {
+	if interval, isNew := dispatcher.coalescer.computeInterval(now, dispatcher.ready.totalDelay); isNew {
 		dispatcher.setPollInterval(interval)
 	}
 }

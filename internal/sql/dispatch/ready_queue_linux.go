@@ -12,6 +12,8 @@ import (
 type readyQueue struct {
 	prioritized, ordinary socketQueue
 	detector              priority.OverloadDetector
+	// totalDelay sums the waits of all sockets that have been taken. It may wrap around.
+	totalDelay time.Duration
 }
 
 type readySocket struct {
@@ -55,9 +57,12 @@ func (queue *readyQueue) addSocket(socket *Socket, now time.Time) {
 func (queue *readyQueue) takeSocket(now time.Time) (_ *Socket, isOverdue bool) {
 	prioritized, ordinary := &queue.prioritized, &queue.ordinary
 	if ordinary.countSockets() == 0 || prioritized.countSockets() > 0 && prioritized.getFirstTime().Sub(ordinary.getFirstTime()) <= priority.MaxQueueDelay {
-		return prioritized.takeFirst().socket, false
+		first := prioritized.takeFirst()
+		queue.totalDelay += now.Sub(first.readyTime)
+		return first.socket, false
 	}
 	first := ordinary.takeFirst()
+	queue.totalDelay += now.Sub(first.readyTime)
 	return first.socket, queue.detector.ShouldRefuse(now, now.Sub(first.readyTime), queue.countSockets())
 }
 

@@ -34,25 +34,17 @@ func (dispatcher *Dispatcher) countSocketsPerWorker() int {
 	return int(time.Duration(dispatcher.pollInterval.Load()) / typicalHandlerDuration)
 }
 
-// unlockAndStartTimeSlice wakes a worker if a socket is ready. With a poll interval, it wakes as many as the queue
-// needs at once, because each successor would leave its thread idle for about 50 µs.
+// unlockAndStartTimeSlice wakes a worker if a socket is ready, unless one is about to run anyway.
 func (dispatcher *Dispatcher) unlockAndStartTimeSlice() {
-	readyCount := dispatcher.ready.countSockets()
-	workerCount := min(readyCount, 1)
-	if socketsPerWorker := dispatcher.countSocketsPerWorker(); socketsPerWorker > 0 {
-		workerCount = min((readyCount+socketsPerWorker-1)/socketsPerWorker, dispatcher.threadCount) - dispatcher.wokenWorkerCount
+	if dispatcher.ready.countSockets() == 0 || dispatcher.wokenWorkerCount > 0 && dispatcher.pollInterval.Load() != 0 {
+		dispatcher.mutex.Unlock()
+		return
 	}
-	var storage [8]*worker
-	woken := storage[:0]
-	for range workerCount {
-		idle, now := dispatcher.takeIdleWorker(), time.Now()
-		idle.timeSliceEnd = now.Add(min(max(now.Sub(dispatcher.handlerStart), minTimeSliceDuration), maxTimeSliceDuration))
-		woken = append(woken, idle)
-	}
+	first := dispatcher.takeIdleWorker()
+	now := time.Now()
+	first.timeSliceEnd = now.Add(min(max(now.Sub(dispatcher.handlerStart), minTimeSliceDuration), maxTimeSliceDuration))
 	dispatcher.mutex.Unlock()
-	for _, idle := range woken {
-		idle.wake <- struct{}{}
-	}
+	first.wake <- struct{}{}
 }
 
 // unlockAndWakeSuccessor ensures that current has a successor that has not run yet, if more sockets are ready than
