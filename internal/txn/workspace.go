@@ -80,7 +80,7 @@ func (buffers *workspace) getScratchTables(count int) []txbody.TableAccess {
 // Called after EncodeBody, it lets the next transaction reuse the memory while that is still in the CPU's cache.
 func (transaction *Transaction) ReleaseMemory() {
 	memory := transaction.workspace
-	transaction.workspace, transaction.tables, transaction.writes = nil, nil, nil
+	transaction.workspace, transaction.tables, transaction.writes, transaction.payloads = nil, nil, nil, nil
 	// An open iterator still refers to its table.
 	if memory == nil || transaction.openIteratorCount > 0 || transaction.readBytes+transaction.writeBytes+cap(memory.scratchBytes) > maxPooledBodyBytes {
 		return

@@ -167,3 +167,36 @@ func TestPolicyComparesPayloadsAndNotReaders(t *testing.T) {
 		requireAbort(t, proof.OutcomePermissionDenied, expected, m.commit(3, transaction))
 	}
 }
+
+func TestWritesDuringAJobKeepTheirCells(t *testing.T) {
+	for _, isRewrite := range []bool{false, true} {
+		m := newMarket(t, newOffers())
+		limits := m.Genesis.Limits
+		limits.SchemaStepRows = 2
+		m.ApplyAction(proof.ConfigAction{SetLimits: &limits})
+		for id := 1; id <= 6; id++ {
+			m.insertRow(2, newOffer(id, "party2", nil, id))
+		}
+		target := m.getSchema().Clone()
+		target.AddIndex(table.Index{Name: "by_buyer", Columns: []table.ColumnID{buyerColumn}})
+		added := target.AddColumn(table.Column{Name: "fee", Type: textType, Nullable: true})
+		target.Policy.ConfidentialRules = append(target.Policy.ConfidentialRules,
+			table.ConfidentialRule{CellColumn: target.AddCellColumn(), Columns: []table.ColumnID{added}, Readers: table.PartyList{Parties: []table.PartyID{2}}})
+		if isRewrite {
+			target.GetColumn(noteColumn).Type = table.Type{Kind: table.TypeInt}
+		}
+		require.NoError(t, target.Finalize())
+		for party := proof.PartyID(1); !m.Store.Snapshot().Catalog().HasJobs(); party++ {
+			m.RequireCommitted(m.RunCommands(party, txbody.AlterTable{Schema: target}))
+		}
+		m.RunJobStep()
+		m.updateRow(2, 1, assignments{buyerColumn: "party3"})
+		m.insertRow(2, newOffer(0, "party2", nil, 9))
+		require.True(t, m.Store.Snapshot().Catalog().HasJobs())
+		m.FinishJobs()
+		m.updateRow(2, 6, assignments{added: "secret fee"})
+		m.requireReaders(0, `[9 "secret terms"]`, 2)
+		m.requireReaders(1, `[1 "secret terms"]`, 2, 3)
+		m.requireReaders(6, `[6 "secret terms"]`, 2)
+	}
+}

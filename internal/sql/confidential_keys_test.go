@@ -6,9 +6,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // countWritingTransactions includes the aborted ones.
@@ -55,4 +57,27 @@ func TestViolationOfARuleGivesNoKeyToTheNewReader(t *testing.T) {
 		{2, "UPDATE bids SET buyer = 'party1'", succeeds},
 	})
 	require.Equal(t, "4150", sqltest.QueryText(t, connections[1], "SELECT price FROM bids"))
+}
+
+func TestAssigningAReaderColumnRepairsABadWrap(t *testing.T) {
+	network := sqltest.NewNetwork(t, nil)
+	connections := connectNetwork(network)
+	sqltest.ExecuteAll(t, connections[1], `CREATE TABLE deals (id INT PRIMARY KEY, seller VARCHAR(64), buyer VARCHAR(64), price INT)
+		POLICY (INSERT BY ALL, UPDATE BY ALL, SELECT (price) BY (seller, buyer), UPDATE CHECK (NEW.price <=> OLD.price))`,
+		"INSERT INTO deals VALUES (1, 'party1', 'party2', 4150)")
+	snapshot := network.Replay.Store.Snapshot()
+	schema := snapshot.Catalog().FindSchema("trade", "deals")
+	key, rule := replaytest.EncodeKey(schema, table.PrimaryIndex, table.NewInt(1)), &schema.Policy.ConfidentialRules[0]
+	row, err := snapshot.GetData(schema.ID, key)
+	require.NoError(t, err)
+	cell, err := schema.DecodeCellValue(row, rule)
+	require.NoError(t, err)
+	spoiled := []byte(cell.Text())
+	spoiled[len(spoiled)-1] ^= 1
+	network.Replay.CommitWrites(1, schema, txbody.Write{Kind: txbody.Update, Key: key, Row: table.AppendField(nil, rule.CellColumn, table.NewBytes(spoiled))})
+	connections.runStatements(t, []partyStatement{
+		{2, "SELECT price FROM deals", sqlerror.CodeUnreadableValue},
+		{2, "UPDATE deals SET buyer = buyer WHERE id = 1", succeeds},
+	})
+	require.Equal(t, "4150", sqltest.QueryText(t, connections[2], "SELECT price FROM deals"))
 }
