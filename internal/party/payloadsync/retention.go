@@ -15,7 +15,7 @@ const (
 	LogRetention   = time.Hour
 	expiryInterval = time.Minute
 	// lowDiskInterval replaces expiryInterval from diskspace.Low on.
-	lowDiskInterval = time.Second
+	lowDiskInterval = 5 * time.Second
 
 	maxArchiveInterval = 5 * time.Second
 	// With an archive_url, maxVerifierLocalBytes bounds a verifier's local finished segments.

@@ -90,9 +90,8 @@ type openSegment struct {
 	records []recordEntry
 	slots   []slotEntry
 
-	// The remaining fields need only Store.writeMutex. The file has zeros from getSize to zeroFilledEnd.
+	// The remaining fields need only Store.writeMutex.
 	firstTimestamp proof.Timestamp
-	zeroFilledEnd  int64
 	isDirty        bool
 }
 

@@ -28,9 +28,8 @@ const (
 	// The size at which a segment ends starts at minSegmentBytes, and doubles with every second one. So a small store has small files.
 	minSegmentBytes = 16 << 10
 	// maxLogSegmentAge lets a log node delete a segment soon after its oldest payload has expired.
-	maxLogSegmentAge = 5 * time.Minute
-	// A log node writes zeroFillBytes ahead of records of at most maxSmallRecordBytes, because a sync takes longer if the file has grown.
-	zeroFillBytes, maxSmallRecordBytes = 256 << 10, 16 << 10
+	maxLogSegmentAge       = 5 * time.Minute
+	maxRetainedBufferBytes = 1 << 20
 )
 
 // ErrClosed is returned by writes to a closed Store.
@@ -48,7 +47,7 @@ type Options struct {
 	MaxSegmentBytes int64
 	// MaxOpenBytes, unless it is 0, is the size of the open segments at which the store takes no further record.
 	MaxOpenBytes int64
-	// IsLogNode says that Sync follows nearly every append, and that old segments are deleted.
+	// IsLogNode says that old segments are deleted, so the first one need not start at height 1.
 	IsLogNode bool
 	// AbandonedDirectory, if set, receives the records of the batches that a recovery has removed from Ledger.
 	AbandonedDirectory string
@@ -258,10 +257,7 @@ func (store *Store) writeRecord(record *Record, timestamp proof.Timestamp) error
 	}
 	buffer = record.Append(buffer)
 	end := offset + int64(len(buffer))
-	if store.options.IsLogNode && len(buffer) <= maxSmallRecordBytes && end > segment.zeroFilledEnd {
-		buffer, segment.zeroFilledEnd = append(buffer, make([]byte, zeroFillBytes)...), end+zeroFillBytes
-	}
-	if cap(buffer) <= 4*zeroFillBytes {
+	if cap(buffer) <= maxRetainedBufferBytes {
 		store.buffer = buffer
 	}
 	_, err := segment.file.WriteAt(buffer, offset)
