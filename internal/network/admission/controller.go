@@ -88,10 +88,10 @@ func (controller *Controller) getAccount(party proof.PartyID) *account {
 	return controller.accounts[party]
 }
 
-// GetReadyTime returns the time from which a waiting submission of party may be ordered, which is at least now.
+// GetReadyTime returns the time from which the next submission of party, with nextWeight, may be ordered, which is at least now.
 // The caller asks again after AddProgress and Advance.
-func (controller *Controller) GetReadyTime(now time.Duration, party proof.PartyID, membership *proof.Membership) time.Duration {
-	return max(controller.getAccount(party).getReadyTime(now), controller.window.getReadyTime(now, party, membership.Parties))
+func (controller *Controller) GetReadyTime(now time.Duration, party proof.PartyID, nextWeight int, membership *proof.Membership) time.Duration {
+	return max(controller.getAccount(party).getReadyTime(now), controller.window.getReadyTime(now, party, nextWeight, membership.Parties))
 }
 
 // Charge records that submission of party is ordered in the batch at height.

@@ -24,7 +24,7 @@ func runController(controller *Controller, membership *proof.Membership, start, 
 					controller.AddReport(now, member.ID, report)
 				}
 			}
-			if controller.GetReadyTime(now, party.ID, membership) == now {
+			if controller.GetReadyTime(now, party.ID, 1, membership) == now {
 				controller.Charge(now, party.ID, 1, submission)
 				if party.ID == 1 {
 					orderedWeight += GetWeight(submission)
@@ -108,7 +108,7 @@ func TestThrottleKeepsTheMinimumRateAndEndsWithoutReports(t *testing.T) {
 	require.InEpsilon(t, 4*MinWeightPerSecond, runController(controller, membership, time.Second, 4*time.Second, reportExtremeCost), 0.1)
 
 	controller.Charge(5*time.Second, 1, 1, &proof.Submission{Encoded: make([]byte, 1<<20)})
-	require.Equal(t, 5*time.Second+maxHoldTime, controller.GetReadyTime(5*time.Second, 1, membership))
+	require.Equal(t, 5*time.Second+maxHoldTime, controller.GetReadyTime(5*time.Second, 1, 1, membership))
 
 	runController(controller, membership, 5*time.Second, 15*time.Second, func(proof.Node) (Report, bool) { return Report{}, false })
 	require.Empty(t, controller.ListThrottles())

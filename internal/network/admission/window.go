@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -10,8 +11,10 @@ import (
 const (
 	// maxPartyWeight is about a third of a second of replay for ordinary transactions.
 	maxPartyWeight = 4 << 20
-	// Beyond maxTotalWeight, a party may have only an equal share of it.
-	maxTotalWeight = 16 << 20
+	// Beyond the total limit, a party may have only an equal share of it. The limit is minTotalWeight plus the weight that was
+	// ordered within about creditTime and is already replayed, so it is large only while the links and replay drain it quickly.
+	minTotalWeight, maxTotalWeight = 8 << 20, 16 << 20
+	creditTime                     = 500 * time.Millisecond
 	// ProgressReportBytes is the replayed ledger size after which a replica node reports its height at once.
 	ProgressReportBytes = maxPartyWeight / 4
 	// progressLifetime is how long a height, and a submission that is not reported as replayed, count.
@@ -28,6 +31,9 @@ type window struct {
 	submissions   []unreplayedSubmission
 	weightByParty map[proof.PartyID]int
 	totalWeight   int
+	// credit sums the weights of the replayed submissions, each decayed from when it was ordered until creditUpdateTime.
+	credit           float64
+	creditUpdateTime time.Duration
 }
 
 type progressReport struct {
@@ -61,25 +67,36 @@ func (w *window) removeSubmissions(now time.Duration, replayedHeight proof.Heigh
 	for len(w.submissions) > 0 && (w.submissions[0].height <= replayedHeight || now >= w.submissions[0].expiry) {
 		w.weightByParty[w.submissions[0].party] -= w.submissions[0].weight
 		w.totalWeight -= w.submissions[0].weight
+		orderTime := w.submissions[0].expiry - progressLifetime
+		w.credit, w.creditUpdateTime = w.getCredit(orderTime)+float64(w.submissions[0].weight), orderTime
 		w.submissions = w.submissions[1:]
 	}
 }
 
-func (w *window) isFull(party proof.PartyID, partyCount int) bool {
-	weight := w.weightByParty[party]
-	return weight >= maxPartyWeight || w.totalWeight >= maxTotalWeight && weight >= maxTotalWeight/partyCount
+func (w *window) getCredit(now time.Duration) float64 {
+	return w.credit * math.Exp(-float64(now-w.creditUpdateTime)/float64(creditTime))
 }
 
-// getReadyTime returns now if party may submit, and otherwise when to ask again unless a report arrives first.
-func (w *window) getReadyTime(now time.Duration, party proof.PartyID, parties []proof.Party) time.Duration {
-	if !w.isFull(party, len(parties)) {
+// isFull counts nextWeight toward the party's share. Otherwise each party could exceed the total limit by a whole submission.
+func (w *window) isFull(now time.Duration, party proof.PartyID, nextWeight, partyCount int) bool {
+	weight := w.weightByParty[party]
+	if weight >= maxPartyWeight || w.totalWeight < minTotalWeight {
+		return weight >= maxPartyWeight
+	}
+	limit := min(minTotalWeight+int(w.getCredit(now)), maxTotalWeight)
+	return w.totalWeight >= limit && weight+nextWeight > limit/partyCount
+}
+
+// getReadyTime returns now if party may submit nextWeight, and otherwise when to ask again unless a report arrives first.
+func (w *window) getReadyTime(now time.Duration, party proof.PartyID, nextWeight int, parties []proof.Party) time.Duration {
+	if !w.isFull(now, party, nextWeight, len(parties)) {
 		return now
 	}
 	if w.removeSubmissions(now, 0); w.hasNewProgress && len(w.submissions) > 0 {
 		w.hasNewProgress = false
 		w.removeSubmissions(now, w.findReplayedHeight(now, parties))
 	}
-	if w.isFull(party, len(parties)) {
+	if w.isFull(now, party, nextWeight, len(parties)) {
 		return w.submissions[0].expiry
 	}
 	return now

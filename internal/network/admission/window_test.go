@@ -1,7 +1,9 @@
 package admission
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -36,10 +38,10 @@ func TestWindowFollowsTheFasterHalfOfTheParties(t *testing.T) {
 			controller.AddProgress(0, proof.PartyID(index+1), height)
 			controller.AddProgress(0, proof.PartyID(index+1), 0) // a sibling that is catching up
 		}
-		require.Zero(t, controller.GetReadyTime(0, 2, membership), name)
-		readyTime := controller.GetReadyTime(0, 1, membership)
+		require.Zero(t, controller.GetReadyTime(0, 2, 1, membership), name)
+		readyTime := controller.GetReadyTime(0, 1, 1, membership)
 		require.Equal(t, testCase.isOpen, readyTime == 0, name)
-		require.Equal(t, readyTime, controller.GetReadyTime(readyTime, 1, membership), name)
+		require.Equal(t, readyTime, controller.GetReadyTime(readyTime, 1, 1, membership), name)
 	}
 }
 
@@ -52,6 +54,32 @@ func TestWindowBoundsTheTotalWeight(t *testing.T) {
 			controller.Charge(0, party, 2, &proof.Submission{Encoded: make([]byte, maxPartyWeight-1)})
 		}
 	}
-	require.Positive(t, controller.GetReadyTime(0, 1, membership))
-	require.Zero(t, controller.GetReadyTime(0, partyCount, membership))
+	require.Positive(t, controller.GetReadyTime(0, 1, 1, membership))
+	require.Zero(t, controller.GetReadyTime(0, partyCount, 1, membership))
+}
+
+// Forty parties each submit bulk writes at once, over links that deliver linkBytesPerSecond to every party.
+func TestWindowKeepsTheQueueOfSaturatedLinksShort(t *testing.T) {
+	const partyCount, submissionBytes, roundTrip, step, duration = 40, 1 << 20, 60 * time.Millisecond, 10 * time.Millisecond, 10 * time.Second
+	submission := &proof.Submission{Encoded: make([]byte, submissionBytes)}
+	for _, linkBytesPerSecond := range []time.Duration{8 << 20, 100 << 20} {
+		controller, membership := NewController(), newMembership(t, partyCount, 1)
+		var deliveryTimes []time.Duration
+		var idleTime, maxDelay time.Duration
+		for now := time.Duration(0); now < duration; now += step {
+			replayedCount, _ := slices.BinarySearch(deliveryTimes, now-roundTrip)
+			for party := range proof.PartyID(partyCount) {
+				controller.AddProgress(now, party+1, proof.Height(replayedCount))
+			}
+			for range partyCount {
+				if party := proof.PartyID(1 + len(deliveryTimes)%partyCount); controller.GetReadyTime(now, party, submissionBytes, membership) == now {
+					idleTime = max(idleTime, now) + submissionBytes*time.Second/linkBytesPerSecond
+					deliveryTimes, maxDelay = append(deliveryTimes, idleTime), max(maxDelay, idleTime-now)
+					controller.Charge(now, party, proof.Height(len(deliveryTimes)), submission)
+				}
+			}
+		}
+		require.Less(t, maxDelay, 1300*time.Millisecond)
+		require.Greater(t, len(deliveryTimes)*submissionBytes, int(0.95*duration.Seconds()*float64(linkBytesPerSecond)), "the links stay busy")
+	}
 }

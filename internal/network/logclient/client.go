@@ -168,7 +168,7 @@ func (client *Client) ReportProgress(batch *proof.Batch) {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	client.replayedHeight = batch.Header.Height
-	client.unreportedBytes += len(batch.Encoded)
+	client.unreportedBytes += batch.CountBytes()
 	if client.unreportedBytes >= admission.ProgressReportBytes && client.leader != nil {
 		client.leader.wakeWriter()
 	}

@@ -33,7 +33,7 @@ func (node *Node) ListThrottles() []admission.Throttle {
 	return node.leadership.admission.ListThrottles()
 }
 
-// getReadyTime returns the time, at least now, from which a waiting submission of party may be ordered.
-func (node *Node) getReadyTime(party proof.PartyID) time.Duration {
-	return node.leadership.admission.GetReadyTime(node.now, party, node.getMembership())
+// getReadyTime returns the time, at least now, from which the first submission of waiting may be ordered.
+func (node *Node) getReadyTime(waiting *partyQueue) time.Duration {
+	return node.leadership.admission.GetReadyTime(node.now, waiting.party, admission.GetWeight(&waiting.submissions[0].submission), node.getMembership())
 }

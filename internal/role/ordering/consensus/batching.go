@@ -97,7 +97,7 @@ func (queued *queuedSubmission) validate(membership *proof.Membership) error {
 }
 
 func (node *Node) rejectWaitingRequests() {
-	node.leadership.queue.drain(func(proof.PartyID) bool { return true }, func(queued *queuedSubmission) bool {
+	node.leadership.queue.drain(func(*partyQueue) bool { return true }, func(queued *queuedSubmission) bool {
 		queued.reject(logclient.CodeNotLeader)
 		return true
 	})
@@ -158,7 +158,7 @@ func (node *Node) getBatchDeadline() time.Duration {
 	}
 	deadline = pacer.closingDeadline
 	for _, waiting := range leadership.queue.backlogged {
-		deadline = min(deadline, node.getReadyTime(waiting.party))
+		deadline = min(deadline, node.getReadyTime(waiting))
 	}
 	return deadline
 }
@@ -186,7 +186,7 @@ func (node *Node) takeSubmissions() []proof.Submission {
 	budgetPerSubmission := time.Second / time.Duration(submissionBudgetFactor*membership.Limits.SubmissionsPerSecond)
 	var content BatchContent
 	height, totalWeight := node.getLastEntry().Height+1, 0
-	isReady := func(party proof.PartyID) bool { return node.getReadyTime(party) <= node.now }
+	isReady := func(waiting *partyQueue) bool { return node.getReadyTime(waiting) <= node.now }
 	node.leadership.queue.drain(isReady, func(queued *queuedSubmission) bool {
 		// Limits and keys can have changed since the submission was admitted.
 		if err := queued.validate(membership); err != nil {

@@ -82,11 +82,11 @@ func (queue *fairQueue) push(party proof.PartyID, partyCount int, queued *queued
 func (queue *fairQueue) isEmpty() bool { return len(queue.backlogged) == 0 }
 
 // drain offers the submissions of the ready parties to take in fair order and removes them, until take reports false.
-func (queue *fairQueue) drain(isReady func(proof.PartyID) bool, take func(*queuedSubmission) bool) {
+func (queue *fairQueue) drain(isReady func(*partyQueue) bool, take func(*queuedSubmission) bool) {
 	for {
 		var next *partyQueue
 		for _, candidate := range queue.backlogged {
-			if (next == nil || candidate.startTime < next.startTime) && isReady(candidate.party) {
+			if (next == nil || candidate.startTime < next.startTime) && isReady(candidate) {
 				next = candidate
 			}
 		}
