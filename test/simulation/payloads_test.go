@@ -160,7 +160,8 @@ func TestDamagedPayloadsAreRepairedOnTheDiskAndInTheArchive(t *testing.T) {
 			return nil
 		})
 		require.NoError(s.t, s.TerminateNodes(syscall.SIGTERM, replica))
-		s.archivePayloads(replica)
+		// The node would do this itself only on a low disk.
+		s.editPayloads(replica, func(store *payload.Store) error { return store.MoveToArchive(s.t.Context(), 0, 0) })
 
 		disk, paths := s.GetDisk(verifier), s.listFiles(verifier, payloadDirectory, ".segment")
 		expected := map[string][]byte{}
@@ -192,8 +193,24 @@ func TestDamagedPayloadsAreRepairedOnTheDiskAndInTheArchive(t *testing.T) {
 	})
 }
 
-// archivePayloads moves the finished segments of a stopped node to its archive, as it does itself on a low disk.
-func (s *simulation) archivePayloads(name string) {
+func TestPayloadsThatADamagedStateHasDiscardedAreFetchedAgain(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		const replica, verifier = "party1-replica1", "party1-verifier"
+		s.createBids()
+		s.restartNodes([]string{replica, verifier}, func(name string) {
+			s.editPayloads(name, func(store *payload.Store) error {
+				span, records, err := store.ReadSpan(s.t.Context(), store.Height())
+				require.False(s.t, span.IsFinished())
+				return errors.Join(err, store.WriteSlots([]payload.Payload{{Reference: records[0].Payloads[0].Reference, State: payload.StateDiscarded}}))
+			})
+		})
+		require.NoError(s.t, s.readBids(replica))
+		s.waitForMetric(verifier, "vinterdb_payload_repairs_total", func(count float64) bool { return count == 1 })
+	})
+}
+
+// editPayloads opens the store of a stopped node.
+func (s *simulation) editPayloads(name string, edit func(*payload.Store) error) {
 	config := s.getMachine(name).getOperatorConfig()
 	sealed, err := config.NewArchive(config.Machine.FS, nil)
 	require.NoError(s.t, err)
@@ -202,5 +219,5 @@ func (s *simulation) archivePayloads(name string) {
 	require.NoError(s.t, err)
 	store, err := payload.Open(payload.Options{FS: config.Machine.FS, Directory: payloadDirectory, Ledger: source.Store, Archive: sealed})
 	require.NoError(s.t, err)
-	require.NoError(s.t, errors.Join(store.MoveToArchive(s.t.Context(), 0, 0), store.Close(), source.Close()))
+	require.NoError(s.t, errors.Join(edit(store), store.Close(), source.Close()))
 }

@@ -77,7 +77,7 @@ func (partyNode *Node) openDerivedStores(ctx context.Context) error {
 	if err != nil {
 		return errors.Join(err, partyNode.State.Close())
 	}
-	if partyNode.Payloads, err = payloadsync.Open(runtime, partyNode.Ledger); err != nil {
+	if partyNode.Payloads, err = payloadsync.Open(ctx, runtime, partyNode.Ledger); err != nil {
 		return errors.Join(err, partyNode.Hashes.Close(), partyNode.State.Close())
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -33,7 +34,8 @@ func (keeper *Keeper) followLedger(ctx context.Context, lastHeight proof.Height)
 	if err := keeper.SkipBatches(keeper.Height(), keeper.FindLastHeightWithoutAttachments()); err != nil {
 		return err
 	}
-	for start := time.Now(); keeper.Height() < lastHeight && keeper.HasRoom() && time.Since(start) < maxFollowDuration && ctx.Err() == nil; {
+	hasRoom := func() bool { return keeper.HasRoom() && keeper.runtime.Disk.GetLevel() < diskspace.FetchingStopped }
+	for start := time.Now(); keeper.Height() < lastHeight && hasRoom() && time.Since(start) < maxFollowDuration && ctx.Err() == nil; {
 		if prunedHeight := keeper.ledger.PrunedHeight(); keeper.Height() < prunedHeight {
 			return keeper.copyRecords(ctx, prunedHeight)
 		}

@@ -62,7 +62,7 @@ func getStoreOptions(runtime *node.Runtime, source *ledger.Store) payload.Option
 }
 
 // Open opens the store, after any recovery has rewound source, and serves it to peers.
-func Open(runtime *node.Runtime, source *ledger.Store) (*Keeper, error) {
+func Open(ctx context.Context, runtime *node.Runtime, source *ledger.Store) (*Keeper, error) {
 	store, err := payload.Open(getStoreOptions(runtime, source))
 	if err != nil {
 		return nil, err
@@ -70,6 +70,10 @@ func Open(runtime *node.Runtime, source *ledger.Store) (*Keeper, error) {
 	keeper := &Keeper{
 		Store: store, runtime: runtime, ledger: source, client: client{endpoint: runtime.Endpoint, self: runtime.Self},
 		fetchRequests: make(chan struct{}, 1), damageReports: make(chan proof.Position, 1),
+	}
+	if runtime.Self.Role != proof.RoleLog && store.Height() >= source.PrunedHeight() {
+		// The store must be current to take the payloads that arrive with new batches. RunOnPartyNode repeats this and reports an error.
+		_ = keeper.followLedger(ctx, source.Height())
 	}
 	runtime.Endpoint.Handle(Service, NewHandler(store.ReadPayloads))
 	runtime.Endpoint.Handle(recordService, keeper.serveRecords)

@@ -22,10 +22,17 @@ func (keeper *Keeper) ReadPayload(ctx context.Context, reference payload.Referen
 	if content, state := keeper.Read(reference, buffer); state == payload.StatePresent {
 		return content, nil
 	}
-	switch collected := keeper.CollectPayloads(ctx, []payload.Reference{reference})[0]; collected.State {
+	collected := &keeper.CollectPayloads(ctx, []payload.Reference{reference})[0]
+	if collected.State == payload.StateDiscarded { // The transaction has committed, so replay on a damaged state has discarded it.
+		sendIfEmpty(keeper.damageReports, reference.Position)
+		fetchContext, cancel := context.WithTimeout(ctx, readTimeout)
+		defer cancel()
+		keeper.fetchIntoSlots(fetchContext, []*payload.Payload{collected})
+	}
+	switch collected.State {
 	case payload.StatePresent:
 		return append(buffer, collected.Content...), nil
-	case payload.StateLost, payload.StateDiscarded:
+	case payload.StateLost:
 		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%s: %w", reference, payload.ErrLost))
 	}
 	return nil, cmp.Or(ctx.Err(), fmt.Errorf("%s: %w", reference, payload.ErrUnavailable))

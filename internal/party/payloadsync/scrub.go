@@ -52,7 +52,12 @@ func (keeper *Keeper) scrubPeriodically(ctx context.Context) error {
 
 // scrubSpan checks and repairs the span that contains height. It only logs a failure, because the next pass tries again.
 func (keeper *Keeper) scrubSpan(ctx context.Context, height proof.Height) (isLast bool, lastHeight proof.Height, byteCount int) {
+	checkedHeight := min(keeper.CheckedHeight(), keeper.state.Height())
 	span, records, err := keeper.ReadSpan(ctx, height)
+	if span.IsFinished() && span.LastHeight > checkedHeight { // The state is being copied or replayed again.
+		return span.IsLast(), span.LastHeight, payload.DefaultMaxSegmentBytes
+	}
+	records = slices.DeleteFunc(records, func(record payload.Record) bool { return record.Height > checkedHeight })
 	needsRebuild := errors.Is(err, durable.ErrCorrupt) && span.IsFinished()
 	if needsRebuild {
 		if err = keeper.raiseDamage(err); err == nil {
@@ -95,25 +100,53 @@ func (keeper *Keeper) rebuildRecords(ctx context.Context, span payload.Span) (re
 
 func isDamaged(slot payload.Payload) bool { return slot.State == payload.StateDamaged }
 
+// findDamage compares record with the outcomes of its batch, and returns the slots that must be written again.
+func (keeper *Keeper) findDamage(ctx context.Context, record *payload.Record) (damaged []*payload.Payload, _ error) {
+	// Checking the discarded slots of a pruned height would take a request to the verifier for each record.
+	isLocal := record.Height > keeper.state.BaseHeight()
+	if !slices.ContainsFunc(record.Payloads, func(slot payload.Payload) bool {
+		return isDamaged(slot) || isLocal && slot.State == payload.StateDiscarded
+	}) {
+		return nil, nil
+	}
+	outcomes, err := keeper.readOutcomes(ctx, record.Height)
+	if err != nil {
+		return nil, err
+	}
+	stored := slices.Clone(record.Payloads)
+	record.ApplyOutcomes(outcomes)
+	for index, slot := range record.Payloads {
+		if isDamaged(slot) || slot.State != stored[index].State {
+			damaged = append(damaged, &record.Payloads[index])
+		}
+	}
+	return damaged, nil
+}
+
 // repairSlots fetches the damaged and the lost payloads of records, and stores the result.
-func (keeper *Keeper) repairSlots(ctx context.Context, span payload.Span, records []payload.Record, isChanged bool) error {
-	var slots []*payload.Payload
+func (keeper *Keeper) repairSlots(ctx context.Context, span payload.Span, records []payload.Record, isRebuilt bool) error {
+	var damaged, lost []*payload.Payload
 	for index := range records {
 		record := &records[index]
-		if slices.ContainsFunc(record.Payloads, isDamaged) {
-			if err := keeper.reportDamagedRecord(ctx, span, record, isChanged); err != nil {
-				return err
-			}
-			isChanged = true
+		slots, err := keeper.findDamage(ctx, record)
+		if err != nil {
+			return err
 		}
+		damaged = append(damaged, slots...)
 		for index, slot := range record.Payloads {
-			if slot.State == payload.StateDamaged || slot.State == payload.StateLost {
-				slots = append(slots, &record.Payloads[index])
+			if slot.State == payload.StateLost {
+				lost = append(lost, &record.Payloads[index])
 			}
 		}
 	}
-	hasFetched, isConclusive := keeper.fetchIntoSlots(ctx, slots)
-	if !isChanged && !hasFetched {
+	if len(damaged) > 0 && !isRebuilt {
+		if err := keeper.raiseDamage(fmt.Errorf("%w: the slot of the %s", durable.ErrCorrupt, damaged[0].Reference)); err != nil {
+			return err
+		}
+	}
+	slots := slices.Concat(damaged, lost)
+	hasFetched, isConclusive := keeper.fetchIntoSlots(ctx, slices.DeleteFunc(slices.Clone(slots), func(slot *payload.Payload) bool { return slot.State == payload.StateDiscarded }))
+	if len(damaged) == 0 && !isRebuilt && !hasFetched {
 		return nil
 	}
 	var changed []payload.Payload
@@ -134,21 +167,6 @@ func (keeper *Keeper) repairSlots(ctx context.Context, span payload.Span, record
 		return keeper.ReplaceRecords(span, records)
 	}
 	return keeper.WriteSlots(changed)
-}
-
-// reportDamagedRecord also finds out which damaged slots of a finished span were discarded.
-func (keeper *Keeper) reportDamagedRecord(ctx context.Context, span payload.Span, record *payload.Record, isReported bool) error {
-	if !isReported {
-		if err := keeper.raiseDamage(fmt.Errorf("%w: a payload at height=%d does not match its hash", durable.ErrCorrupt, record.Height)); err != nil {
-			return err
-		}
-	}
-	if !span.IsFinished() {
-		return nil
-	}
-	outcomes, err := keeper.readOutcomes(ctx, record.Height)
-	record.DiscardAborted(outcomes)
-	return err
 }
 
 // fetchIntoSlots leaves a slot unchanged if no peer has its payload.

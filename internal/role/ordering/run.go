@@ -82,7 +82,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 			err = closeErr
 		}
 	}()
-	payloads, err := payloadsync.Open(runtime, store)
+	payloads, err := payloadsync.Open(ctx, runtime, store)
 	if err != nil {
 		return err
 	}

@@ -74,11 +74,14 @@ func NewRecord(batch *proof.Batch) (record Record, hasPayloads bool) {
 	return record, len(record.Payloads) > 0
 }
 
-// DiscardAborted drops the payloads of the aborted transactions. outcomes are those of the record's batch.
-func (record *Record) DiscardAborted(outcomes []proof.Outcome) {
+// ApplyOutcomes discards the payloads of the aborted transactions of the record's batch. A discarded payload of a committed one
+// becomes damaged: the node has replayed the batch on a damaged state before.
+func (record *Record) ApplyOutcomes(outcomes []proof.Outcome) {
 	for index := range record.Payloads {
 		if slot := &record.Payloads[index]; isAborted(outcomes, slot.Position-record.FirstPosition) {
 			slot.State, slot.Content = StateDiscarded, nil
+		} else if slot.State == StateDiscarded {
+			slot.State = StateDamaged
 		}
 	}
 }

@@ -55,7 +55,7 @@ func (store *Store) findRecordAfter(height proof.Height) (_ Record, found bool) 
 }
 
 // WriteSlots overwrites slots of the open segments, without syncing them. The caller has checked each content. It ignores a
-// payload that has no such slot or is discarded.
+// payload that has no such slot.
 func (store *Store) WriteSlots(payloads []Payload) error {
 	if len(payloads) == 0 {
 		return nil
@@ -63,35 +63,44 @@ func (store *Store) WriteSlots(payloads []Payload) error {
 	store.maintenanceMutex.Lock()
 	defer store.maintenanceMutex.Unlock()
 	defer store.changes.Broadcast()
-	for index := range payloads {
-		if err := store.writeSlot(&payloads[index]); err != nil {
+	for len(payloads) > 0 {
+		count, err := store.writeAdjacentSlots(payloads)
+		if err != nil {
 			return err
 		}
+		payloads = payloads[count:]
 	}
 	return nil
 }
 
-func (store *Store) writeSlot(payload *Payload) error {
+// writeAdjacentSlots handles the first payloads with one write, so that many small ones are cheap, and returns their number.
+func (store *Store) writeAdjacentSlots(payloads []Payload) (count int, _ error) {
 	store.writeMutex.Lock()
 	defer store.writeMutex.Unlock()
-	segment := store.findOpenSegment(payload.Position)
+	segment := store.findOpenSegment(payloads[0].Position)
 	if segment == nil || store.Err() != nil {
-		return store.Err()
+		return 1, store.Err()
 	}
-	index, found := segment.findSlot(payload.getID())
-	if !found || segment.slots[index].Reference != payload.Reference || segment.slots[index].state == StateDiscarded {
-		return nil
+	first, _ := segment.findSlot(payloads[0].getID())
+	slots, buffer := segment.slots[first:], store.buffer[:0]
+	for count < min(len(slots), len(payloads)) && len(buffer) < maxRetainedBufferBytes &&
+		slots[count].Reference == payloads[count].Reference && int(slots[count].offset-slots[0].offset) == len(buffer) {
+		buffer, count = payloads[count].appendSlot(buffer), count+1
 	}
-	slot := segment.slots[index : index+1]
-	if err := store.recordFailure(segment.writeAt(payload.appendSlot(store.buffer[:0]), int64(slot[0].offset))); err != nil {
-		return err
+	if count == 0 {
+		return 1, nil
+	}
+	if err := store.recordFailure(segment.writeAt(buffer, int64(slots[0].offset))); err != nil {
+		return 0, err
 	}
 	store.indexMutex.Lock()
 	defer store.indexMutex.Unlock()
-	previousCount := countMissing(slot)
-	slot[0].state = payload.State
-	store.missingCount.Add(int64(countMissing(slot) - previousCount))
-	return nil
+	previousCount := countMissing(slots[:count])
+	for index := range count {
+		slots[index].state = payloads[index].State
+	}
+	store.missingCount.Add(int64(countMissing(slots[:count]) - previousCount))
+	return count, nil
 }
 
 // Missing is a payload in StateMissing, and the height of its batch.

@@ -93,7 +93,21 @@ func (store *Store) readFinishedRecords(ctx context.Context, span Span) (records
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", segment.formatName(segmentSuffix), err)
 	}
-	return records, nil
+	if reader.object != nil {
+		err = store.removeSurplusFile(segment)
+	}
+	return records, err
+}
+
+// removeSurplusFile removes the local file that a crash has left of an intact archived segment.
+func (store *Store) removeSurplusFile(segment *finishedSegment) error {
+	store.maintenanceMutex.Lock()
+	defer store.maintenanceMutex.Unlock()
+	name := segment.formatName(segmentSuffix)
+	if _, err := store.options.FS.Stat(store.getPath(name)); err == nil && slices.Contains(*store.finished.Load(), segment) {
+		return store.removeFiles(name)
+	}
+	return nil
 }
 
 func (store *Store) readOpenRecords(span Span) (records []Record, _ error) {

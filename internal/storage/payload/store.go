@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -45,7 +46,7 @@ type Options struct {
 	Archive *archive.Archive
 	// MaxSegmentBytes bounds the size at which a segment ends. Nodes share archive objects only if it is equal.
 	MaxSegmentBytes int64
-	// MaxOpenBytes, unless it is 0, is the size of the open segments at which the store takes no further record.
+	// MaxOpenBytes, unless it is 0, is the size of the open segments and their index at which the store takes no further record.
 	MaxOpenBytes int64
 	// IsLogNode says that old segments are deleted, so the first one need not start at height 1.
 	IsLogNode bool
@@ -195,7 +196,7 @@ func (store *Store) HasRoom() bool {
 	defer store.indexMutex.RUnlock()
 	var openBytes int64
 	for _, segment := range store.open {
-		openBytes += segment.getSize()
+		openBytes += segment.getSize() + int64(len(segment.slots))*int64(unsafe.Sizeof(slotEntry{}))
 	}
 	// A segment is finished only once it has a successor.
 	return store.options.MaxOpenBytes == 0 || len(store.open) < 2 || openBytes < store.options.MaxOpenBytes

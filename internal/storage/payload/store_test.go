@@ -188,7 +188,7 @@ func (node *testNode) buildRecords(span payload.Span) (records []payload.Record)
 	for _, batch := range node.batches[span.FirstHeight-1 : span.LastHeight] {
 		if record, hasPayloads := payload.NewRecord(batch); hasPayloads {
 			outcomes, _ := node.readOutcomes(record.Height)
-			record.DiscardAborted(outcomes)
+			record.ApplyOutcomes(outcomes)
 			records = append(records, record)
 		}
 	}
