@@ -188,14 +188,14 @@ func (execution *execution) executeCommand(cached *statement) error {
 	session, command := execution.session, cached.parsed.Command
 	switch command := command.(type) {
 	case *parse.NoOperation:
-		return session.writeResult(dml.Result{})
+		return session.replies.writeResult(dml.Result{})
 	case *parse.FlushPrivileges:
 		if err := session.commitImplicitly(); err != nil {
 			return err
 		}
-		return session.writeResult(dml.Result{})
+		return session.replies.writeResult(dml.Result{})
 	case *parse.ShowGrants:
-		return session.showGrants(cmp.Or(command.User, session.userName))
+		return session.replies.showGrants(cmp.Or(command.User, session.userName))
 	}
 	session.process.startStatement("(account statement)", session.ParserOptions) // The text may hold a password.
 	accounts := session.engine.accounts
@@ -208,21 +208,21 @@ func (execution *execution) executeCommand(cached *statement) error {
 	}); err != nil {
 		return err
 	}
-	return session.writeResult(dml.Result{})
+	return session.replies.writeResult(dml.Result{})
 }
 
-func (session *Session) showGrants(name string) error {
-	if err := session.beginMetadataRead(); err != nil {
+func (replies *replyWriter) showGrants(name string) error {
+	if err := replies.client.beginMetadataRead(); err != nil {
 		return err
 	}
-	if err := session.user.CheckPrivileges(account.CreateUser, account.Scope{}); err != nil && name != session.userName {
+	if err := replies.client.user.CheckPrivileges(account.CreateUser, account.Scope{}); err != nil && name != replies.client.userName {
 		return err
 	}
-	user, err := session.engine.accounts.findAccount(name)
+	user, err := replies.client.engine.accounts.findAccount(name)
 	if err != nil {
 		return err
 	} else if user == nil {
 		return sqlerror.NewError(sqlerror.CodeUnknownGrant, "There is no such grant defined for user '%s'", name)
 	}
-	return session.writeTextRows([]string{"Grants for " + name + "@%"}, slices.Collect(slices.Chunk(user.FormatGrants(), 1))...)
+	return replies.writeTextRows([]string{"Grants for " + name + "@%"}, slices.Collect(slices.Chunk(user.FormatGrants(), 1))...)
 }

@@ -57,8 +57,8 @@ func (execution *execution) recordLength(cached *statement) {
 
 // abandonTransaction undoes what the hints of statement have done.
 func (session *Session) abandonTransaction(statement *parse.Statement) {
-	if isRowWrite(statement.Tree) || session.idempotency.endsWithTransaction {
-		session.idempotency = idempotencyState{}
+	if isRowWrite(statement.Tree) || session.requests.idempotency.endsWithTransaction {
+		session.requests.idempotency = idempotencyState{}
 	}
 	if session.isExplicit {
 		session.Rollback()
@@ -96,7 +96,7 @@ func assignsIdempotencyKey(assignment *ast.SetVarExpr) bool {
 // updateAdmission runs at the end of every statement.
 func (session *Session) updateAdmission() {
 	holdsLocks := session.holdsReadLocks || session.holdsWriteLocks
-	session.isAdmitted = session.transaction != nil || holdsLocks || session.isAdmitted && (session.isExplicit || session.idempotency.key != "")
+	session.isAdmitted = session.transaction != nil || holdsLocks || session.isAdmitted && (session.isExplicit || session.requests.idempotency.key != "")
 	session.conn.SetPriority(session.isAdmitted)
-	session.process.isPinned.Store(!session.isMovable() || session.isExplicit || session.idempotency.key != "")
+	session.process.isPinned.Store(!session.isMovable() || session.isExplicit || session.requests.idempotency.key != "")
 }

@@ -21,7 +21,7 @@ const maxClientClockSkew = time.Minute
 // resolveHeight converts a height or a time in the session's zone. A time selects the
 // newest batch at or before it, among those that the statement can see.
 func (execution *execution) resolveHeight(value table.Value) (proof.Height, error) {
-	newest := cmp.Or(execution.session.batchHeight, execution.Snapshot().Height())
+	newest := cmp.Or(execution.session.replies.batchHeight, execution.Snapshot().Height())
 	if number, err := ledgerdb.ConvertNumber[proof.Height]("height", value); err == nil {
 		if number > newest {
 			return 0, sqlerror.NewError(sqlerror.CodeWrongArguments, "AS OF %d is above the height %d that this statement reads; see WAIT_FOR_HEIGHT", number, newest)

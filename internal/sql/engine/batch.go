@@ -53,8 +53,8 @@ func (execution *execution) executeBatch(cached *statement) (dml.Result, error) 
 		err = cmp.Or(err, txn.ErrStale)
 	}
 	snapshot := session.engine.node.Store().Snapshot()
-	session.batchHeight = snapshot.Height()
-	defer func() { session.batchHeight = 0 }()
+	session.replies.batchHeight = snapshot.Height()
+	defer func() { session.replies.batchHeight = 0 }()
 	if err := cmp.Or(err, run.validate()); err != nil {
 		return dml.Result{}, err
 	}
@@ -83,7 +83,7 @@ func (run *batchRun) validate() error {
 		return txn.ErrReadOnly
 	case session.isExplicit || !session.IsAutocommit:
 		return sqlerror.NewError(sqlerror.CodeTransactionInProgress, "BATCH LIMIT commits its own transactions, so it needs autocommit and no open transaction")
-	case session.idempotency.key != "":
+	case session.requests.idempotency.key != "":
 		return sqlerror.NewNotSupportedError("BATCH LIMIT with an idempotency key, which covers only one transaction")
 	case run.batch.RowCount > limit:
 		return sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "BATCH LIMIT %d exceeds max_transaction_writes=%d", run.batch.RowCount, limit)

@@ -26,16 +26,16 @@ type lastTransaction struct {
 	pendingPosition <-chan proof.Position
 }
 
-func (session *Session) waitForLastPosition() (proof.Position, error) {
-	if pending := session.last.pendingPosition; pending != nil {
+func (client *clientContext) waitForLastPosition() (proof.Position, error) {
+	if pending := client.last.pendingPosition; pending != nil {
 		select {
 		case position := <-pending:
-			session.last = lastTransaction{position: position}
-		case <-session.Context().Done():
-			return 0, session.Context().Err()
+			client.last = lastTransaction{position: position}
+		case <-client.Context().Done():
+			return 0, client.Context().Err()
 		}
 	}
-	return session.last.position, nil
+	return client.last.position, nil
 }
 
 // commitTransaction orders the transaction if it has writes. The caller ends it afterwards.
@@ -44,11 +44,11 @@ func (session *Session) commitTransaction() error {
 	transaction := session.transaction
 	if transaction == nil || !transaction.HasWrites() {
 		return nil
-	} else if err := cmp.Or(session.checkKeyOwnership(), session.checkMissingKey()); err != nil {
+	} else if err := cmp.Or(session.requests.checkKeyOwnership(), session.requests.checkMissingKey()); err != nil {
 		return err
 	}
-	transaction.SetIdempotencyHeight(session.idempotency.height)
-	transaction.SetRequestRecord(session.encryptRequest())
+	transaction.SetIdempotencyHeight(session.requests.idempotency.height)
+	transaction.SetRequestRecord(session.requests.encryptRequest())
 	session.setPrunedReadContext(session.Context())
 	if !session.PublishesConditions {
 		if err := transaction.WidenRanges(); err != nil {
@@ -59,7 +59,7 @@ func (session *Session) commitTransaction() error {
 	if err != nil {
 		return convertPrunedSnapshotError(err)
 	}
-	request.User, request.IdempotencyKey, request.NeedsReceipt = session.userName, session.idempotency.key, session.ReturnsReceipts
+	request.User, request.IdempotencyKey, request.NeedsReceipt = session.userName, session.requests.idempotency.key, session.ReturnsReceipts
 	request.IsRetry, request.Expiry = session.recording.isRetrying, session.expiry
 	if err := session.withholdRevealingAbort(&request); err != nil {
 		return err
@@ -81,7 +81,7 @@ func (session *Session) commitTransaction() error {
 	switch result.Outcome.Code {
 	case proof.OutcomeCommitted:
 		session.statement.commit = Commit{TransactionHash: result.TransactionHash, Position: result.Position, Height: result.Height, AffectedRows: result.Outcome.AffectedRows}
-		session.confirmReloadedRows()
+		session.dumps.confirmReloadedRows()
 		return nil
 	case proof.OutcomeDuplicateRequest:
 		return errKeyCommitted

@@ -47,8 +47,8 @@ func checkSystemAssignments(tree *ast.Set, query *plan.Query) error {
 }
 
 // getPublicVariable returns a user variable for PREPARE or EXECUTE, whose text and parameters count as public.
-func (session *Session) getPublicVariable(name string) (userVariable, error) {
-	stored := session.objects.variables[foldVariableName(strings.TrimPrefix(name, "@"))]
+func (client *clientContext) getPublicVariable(name string) (userVariable, error) {
+	stored := client.objects.variables[foldVariableName(strings.TrimPrefix(name, "@"))]
 	if stored.secrecy != plan.Public {
 		return userVariable{}, bind.NewDisclosureError("passed to PREPARE or EXECUTE")
 	}

@@ -56,8 +56,8 @@ func (session *Session) executeDDL(statement *parse.Statement) error {
 		return err
 	}
 	_, isOfDatabase := statement.Tree.(*ast.DBDDL)
-	session.recordReloadedTables(planned, commit, isOfDatabase)
-	session.recordUnvalidatedTables(planned)
+	session.dumps.recordReloadedTables(planned, commit, isOfDatabase)
+	session.dumps.recordUnvalidatedTables(planned)
 	return session.warnOfUnappliedAutoIncrement(planned)
 }
 
@@ -71,25 +71,25 @@ func checkVotes(commit Commit) error {
 }
 
 // warnOfUnappliedAutoIncrement warns unless the value of the table option AUTO_INCREMENT, if any, is the next one.
-func (session *Session) warnOfUnappliedAutoIncrement(planned *ddl.Plan) error {
-	node, requested := session.engine.node, planned.NextAutoIncrement
+func (client *clientContext) warnOfUnappliedAutoIncrement(planned *ddl.Plan) error {
+	node, requested := client.engine.node, planned.NextAutoIncrement
 	schema := node.Store().Snapshot().Catalog().FindSchema(planned.Table.Database, planned.Table.Table)
 	if schema == nil || requested == 0 {
 		return nil
 	}
 	if dml.FindAutoIncrement(schema) < 0 {
-		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, "AUTO_INCREMENT = %d was not applied: table '%s' has no AUTO_INCREMENT column", requested, schema.Name))
+		client.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, "AUTO_INCREMENT = %d was not applied: table '%s' has no AUTO_INCREMENT column", requested, schema.Name))
 		return nil
 	}
 	next, err := node.PeekAutoIncrement(schema.ID)
 	if err == nil && next > requested {
-		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, "AUTO_INCREMENT = %d was not applied: the next value is %d, because lower ones are used or reserved", requested, next))
+		client.addWarning("Warning", sqlerror.NewError(sqlerror.CodeUnknown, "AUTO_INCREMENT = %d was not applied: the next value is %d, because lower ones are used or reserved", requested, next))
 	}
 	return err
 }
 
-func (session *Session) isLoadingDump() bool {
-	return session.PostponesForeignKeys && !session.GetFlag(variable.UniqueChecks)
+func (client *clientContext) isLoadingDump() bool {
+	return client.PostponesForeignKeys && !client.GetFlag(variable.UniqueChecks)
 }
 
 // planCommands plans statement on the catalog of the session's transaction.

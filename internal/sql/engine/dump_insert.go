@@ -19,7 +19,7 @@ const dumpRowCount = 5000
 // can have. A dump limits only the length of its statements, and turns unique_checks off or locks the table.
 func (execution *execution) isOversizedDumpInsert() bool {
 	session := execution.session
-	return execution.template.RepeatedRowCount > 0 && session.IsAutocommit && !session.isExplicit && session.idempotency.key == "" &&
+	return execution.template.RepeatedRowCount > 0 && session.IsAutocommit && !session.isExplicit && session.requests.idempotency.key == "" &&
 		execution.template.RepeatedRowCount >= session.engine.getMembership().Limits.MaxTransactionWrites &&
 		(session.holdsWriteLocks || !session.GetFlag(variable.UniqueChecks))
 }

@@ -48,7 +48,7 @@ func (execution *execution) executeStatement(cached *statement) error {
 		err = execution.executeStandaloneRequest(cached, func() error { return session.executeDDL(statement) })
 	case *ast.Set:
 		if err = execution.executeSet(cached, tree); err == nil {
-			err = session.validateForeignKeys(tree)
+			err = session.dumps.validateForeignKeys(tree)
 		}
 	case *ast.Kill:
 		err = execution.killSession(tree)
@@ -58,8 +58,8 @@ func (execution *execution) executeStatement(cached *statement) error {
 	if err != nil {
 		return err
 	}
-	session.resumeValidation()
-	return session.writeResult(result)
+	session.dumps.resumeValidation()
+	return session.replies.writeResult(result)
 }
 
 // executeControl runs the statements that act on the session itself.
@@ -74,7 +74,7 @@ func (execution *execution) executeControl(statement *parse.Statement) (err erro
 	case *ast.Commit:
 		err = session.Commit()
 	case *ast.Rollback:
-		session.hasWriteStatement = session.hasWriteStatement || session.idempotency.suspension.isActive
+		session.hasWriteStatement = session.hasWriteStatement || session.requests.idempotency.suspension.isActive
 		session.Rollback()
 	case *ast.Savepoint:
 		return session.addSavepoint(cmp.Or(savepointName, tree.Identifier))

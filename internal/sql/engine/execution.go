@@ -129,7 +129,7 @@ func (execution *execution) reserveMemory(size int) error {
 func (execution *execution) reservePlan(text string, size int) error {
 	execution.text, execution.planBytes = text, int64(size)
 	if err := execution.reserveMemory(size); err != nil {
-		return execution.session.settleRefusal(text, err)
+		return execution.session.requests.settleRefusal(text, err)
 	}
 	return nil
 }

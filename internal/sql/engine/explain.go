@@ -37,5 +37,5 @@ func (execution *execution) executeExplain(cached *statement, tree *ast.Explain)
 		}
 		lines = []string{string(document)}
 	}
-	return execution.session.writeTextRows([]string{"plan"}, slices.Collect(slices.Chunk(lines, 1))...)
+	return execution.session.replies.writeTextRows([]string{"plan"}, slices.Collect(slices.Chunk(lines, 1))...)
 }

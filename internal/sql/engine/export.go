@@ -5,4 +5,4 @@ import "github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 // ErrNoLedger is the result of a statement that needs the ledger while Config.ExportHeight is set.
 var ErrNoLedger = sqlerror.NewError(sqlerror.CodeWrongArguments, "An export has the rows of one height, and no ledger or history")
 
-func (session *Session) isExport() bool { return session.engine.exportHeight != 0 }
+func (client *clientContext) isExport() bool { return client.engine.exportHeight != 0 }

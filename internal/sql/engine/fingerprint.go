@@ -107,10 +107,10 @@ func (session *Session) addTokens(writer *fingerprintWriter, text string, tree a
 }
 
 // computeRefusalFingerprint identifies the first statement of text, which was refused before it ran and may not have been parsed.
-func (session *Session) computeRefusalFingerprint(text string) requestrecord.Fingerprint {
+func (client *clientContext) computeRefusalFingerprint(text string) requestrecord.Fingerprint {
 	digest, buffer := sha256.New(), []byte("refused statement")
 	digest.Write(buffer)
-	for token := range parse.SplitTokens(text, session.ParserOptions) {
+	for token := range parse.SplitTokens(text, client.ParserOptions) {
 		if token == ";" {
 			break
 		}

@@ -54,7 +54,7 @@ var sessionFunctions = map[functionKey]sessionFunction{
 	{"last_insert_id", 1}: {resultType: scalar.UnsignedType, stability: scalar.Volatile, compute: assignLastInsertID},
 	{"sleep", 1}:          {resultType: scalar.IntegerType, stability: scalar.Volatile, compute: sleepSeconds},
 
-	{"ledger_height", 0}:   newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewInt(int64(session.getHeight())) }),
+	{"ledger_height", 0}:   newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewInt(int64(session.replies.getHeight())) }),
 	{"ledger_is_stale", 0}: newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewBool(session.statement.isStale) }),
 	{"ledger_is_slow", 0}:  newProperty(scalar.IntegerType, func(session *Session) table.Value { return table.NewBool(session.engine.checkClients() != nil) }),
 	{"current_party_id", 0}: {resultType: scalar.IntegerType, needsLedger: true, compute: func(execution *execution, _ []table.Value) (table.Value, error) {

@@ -20,6 +20,18 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
+// requestControl keeps a session's idempotency key, records the statements under it, and finds the earlier commit that they repeat.
+// It never runs a statement, and never ends a transaction.
+type requestControl struct {
+	client       *clientContext
+	transactions *transactionControl
+	idempotency  idempotencyState
+	// repliedHeight is the node's height at the last reply that the client had to wait for.
+	repliedHeight proof.Height
+	// hasAppliedHints says that the running statement's transaction hints, if any, have taken effect.
+	hasAppliedHints bool
+}
+
 // idempotencyState lasts from SET idempotency_key to the end of the next transaction that runs a write statement.
 type idempotencyState struct {
 	key string
@@ -39,37 +51,37 @@ type idempotencyState struct {
 }
 
 // setIdempotencyKey sets the key of the next transaction that writes. An empty key removes it.
-func (session *Session) setIdempotencyKey(key string) error {
-	session.idempotency = idempotencyState{}
-	session.request.fenceTime = time.Time{}
+func (requests *requestControl) setIdempotencyKey(key string) error {
+	requests.idempotency = idempotencyState{}
+	requests.transactions.request.fenceTime = time.Time{}
 	if len(key) > proof.MaxIdempotencyKeyBytes {
 		return sqlerror.NewError(sqlerror.CodeWrongValueForVariable, "The idempotency key has %d bytes; the limit is %d", len(key), proof.MaxIdempotencyKeyBytes)
 	}
 	if key == "" {
 		return nil
-	} else if err := session.request.checkKey(key); err != nil {
+	} else if err := requests.transactions.request.checkKey(key); err != nil {
 		return err
 	}
-	_, err := session.beginRead()
-	session.idempotency = idempotencyState{key: key, height: session.repliedHeight, nextHeight: session.engine.node.Store().Height()}
+	_, err := requests.client.beginRead()
+	requests.idempotency = idempotencyState{key: key, height: requests.repliedHeight, nextHeight: requests.client.engine.node.Store().Height()}
 	return err
 }
 
 // updateIdempotencyKey runs at the end of every statement. text is the statement, and err its result.
-func (session *Session) updateIdempotencyKey(text string, err error) {
-	if err != nil && !session.hasAppliedHints {
-		session.recordUnappliedHints(cmp.Or(session.statement.namedText, text), err)
+func (requests *requestControl) updateIdempotencyKey(text string, err error) {
+	if err != nil && !requests.hasAppliedHints {
+		requests.recordUnappliedHints(cmp.Or(requests.client.statement.namedText, text), err)
 	}
-	if err != nil && session.idempotency.key != "" {
-		session.recordFailure(text, err)
-	} else if err != nil && session.isInTransaction() && parse.IsWriteStatement(text) {
-		session.hasWriteStatement = true // A key that is set later ends with this transaction.
+	if err != nil && requests.idempotency.key != "" {
+		requests.recordFailure(text, err)
+	} else if err != nil && requests.transactions.isInTransaction() && parse.IsWriteStatement(text) {
+		requests.transactions.hasWriteStatement = true // A key that is set later ends with this transaction.
 	}
-	if session.idempotency.endsWithTransaction && !session.isInTransaction() {
-		session.idempotency = idempotencyState{}
+	if requests.idempotency.endsWithTransaction && !requests.transactions.isInTransaction() {
+		requests.idempotency = idempotencyState{}
 	}
-	if (err != nil || session.conn.Status&wire.StatusMoreResults == 0) && !session.conn.HasBufferedInput() {
-		session.repliedHeight, session.idempotency.height = session.engine.node.Store().Height(), session.idempotency.nextHeight
+	if (err != nil || requests.client.conn.Status&wire.StatusMoreResults == 0) && !requests.client.conn.HasBufferedInput() {
+		requests.repliedHeight, requests.idempotency.height = requests.client.engine.node.Store().Height(), requests.idempotency.nextHeight
 	}
 }
 
@@ -88,13 +100,13 @@ func isAttemptError(err error) bool {
 
 // settleKey precedes a final answer that committed nothing; cause is that answer's error, or nil. It returns the
 // commit under key. If there is none, it ensures that no attempt in flight can commit.
-func (session *Session) settleKey(key string, cause error) (*earlierCommit, error) {
+func (requests *requestControl) settleKey(key string, cause error) (*earlierCommit, error) {
 	// The Go client settles its generated keys itself, so its failed writes leave no trace in the ledger.
-	earlier, err := session.findEarlierCommit(key)
-	if earlier != nil || err != nil || !session.request.fenceTime.IsZero() || session.isExport() || proof.IsGeneratedKey([]byte(key)) {
+	earlier, err := requests.findEarlierCommit(key)
+	if earlier != nil || err != nil || !requests.transactions.request.fenceTime.IsZero() || requests.client.isExport() || proof.IsGeneratedKey([]byte(key)) {
 		return earlier, err
 	}
-	if err := session.commitFence(key); err != nil {
+	if err := requests.commitFence(key); err != nil {
 		failure := clienterror.Build(err)
 		if cause != nil && clienterror.Build(cause).Code == failure.Code {
 			return nil, cause // The key has expired.
@@ -102,24 +114,24 @@ func (session *Session) settleKey(key string, cause error) (*earlierCommit, erro
 		return nil, sqlerror.NewError(failure.Code, "This attempt wrote nothing (%v), but cannot exclude an earlier one under its idempotency key: %s",
 			cmp.Or(clienterror.Translate(cause), errNothingToWrite), failure.Message)
 	}
-	return session.findEarlierCommit(key)
+	return requests.findEarlierCommit(key)
 }
 
 var errNothingToWrite = errors.New("there was nothing to change")
 
 // commitFence prevents the commit of all attempts under key, except for the session's own while it has the key.
-func (session *Session) commitFence(key string) error {
-	node := session.engine.node
+func (requests *requestControl) commitFence(key string) error {
+	node := requests.client.engine.node
 	body := txbody.Body{SnapshotHeight: node.Store().Height(), Commands: []txbody.Command{txbody.FenceIdempotencyKey{Key: []byte(key)}}}
-	result, err := node.Commit(session.Context(), txn.CommitRequest{Body: body.AppendEncoding(nil)})
+	result, err := node.Commit(requests.client.Context(), txn.CommitRequest{Body: body.AppendEncoding(nil)})
 	if err == nil && !result.Outcome.IsCommitted() {
 		err = clienterror.NewAbort(node.Store(), result.Outcome, result.Position, nil, nil)
 	}
-	if err != nil || session.idempotency.key == "" {
-		return clienterror.ConvertInternalFailure(session.Context(), "the fence of the key", err)
+	if err != nil || requests.idempotency.key == "" {
+		return clienterror.ConvertInternalFailure(requests.client.Context(), "the fence of the key", err)
 	}
-	if session.isInTransaction() {
-		session.request.fenceTime = time.Now()
+	if requests.transactions.isInTransaction() {
+		requests.transactions.request.fenceTime = time.Now()
 	}
 	// An earlier fence against the session's attempt stays in force.
 	previous, err := node.Store().SnapshotAt(result.Height - 1)
@@ -128,25 +140,25 @@ func (session *Session) commitFence(key string) error {
 	}
 	stored := catalog.NewIdempotencyKey(node.Party(), []byte(key), true)
 	record, err := stored.ReadRecord(previous.GetData)
-	if err != nil || record.FenceHeight > session.idempotency.height {
+	if err != nil || record.FenceHeight > requests.idempotency.height {
 		return err
 	}
 	// So does another fence in the same batch.
-	fenceCount, err := session.engine.countFences(result.Height, key)
+	fenceCount, err := requests.client.engine.countFences(result.Height, key)
 	if err == nil && fenceCount == 1 {
-		session.idempotency.height, session.idempotency.nextHeight = result.Height, result.Height
+		requests.idempotency.height, requests.idempotency.nextHeight = result.Height, result.Height
 	}
 	return err
 }
 
 // delayFencedAttempt takes the error of COMMIT. If the transaction has fenced its key and lost to another fence, its retry
 // would fence the winner in turn. So it waits for as long as it ran, plus a random time in case both have lost.
-func (session *Session) delayFencedAttempt(err error) {
+func (requests *requestControl) delayFencedAttempt(err error) {
 	const maxRunDuration = 5 * time.Second
 	abort, isAbort := errors.AsType[*clienterror.Abort](err)
-	if fenceTime := session.request.fenceTime; isAbort && abort.Outcome.Detail == replay.DetailFenced && !fenceTime.IsZero() {
+	if fenceTime := requests.transactions.request.fenceTime; isAbort && abort.Outcome.Detail == replay.DetailFenced && !fenceTime.IsZero() {
 		runDuration := min(time.Since(fenceTime), maxRunDuration)
-		_ = notify.Sleep(session.Context(), runDuration+rand.N(2*runDuration+1)) // A canceled statement still reports err.
+		_ = notify.Sleep(requests.client.Context(), runDuration+rand.N(2*runDuration+1)) // A canceled statement still reports err.
 	}
 }
 

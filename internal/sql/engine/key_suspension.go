@@ -21,12 +21,12 @@ type keySuspension struct {
 }
 
 // suspendKey follows the failure of text. If that assigns another key, the open transaction cannot own the current one.
-func (session *Session) suspendKey(text string, assignsKey bool) {
-	session.ownsSuspendedKey = !assignsKey && session.checkKeyOwnership() == nil && session.joinTransaction()
-	suspension := &session.idempotency.suspension
+func (requests *requestControl) suspendKey(text string, assignsKey bool) {
+	requests.transactions.ownsSuspendedKey = !assignsKey && requests.checkKeyOwnership() == nil && requests.transactions.joinTransaction()
+	suspension := &requests.idempotency.suspension
 	suspension.isActive, suspension.hasFallback = true, false
-	if session.statement.isPrepare && len(suspension.failedPrepares) < maxFailedPrepareCount {
-		suspension.failedPrepares = append(suspension.failedPrepares, parse.NewTextPattern(text, session.ParserOptions))
+	if requests.client.statement.isPrepare && len(suspension.failedPrepares) < maxFailedPrepareCount {
+		suspension.failedPrepares = append(suspension.failedPrepares, parse.NewTextPattern(text, requests.client.ParserOptions))
 	}
 }
 
@@ -39,10 +39,10 @@ func (suspension *keySuspension) detectFallback(text string, options parse.Optio
 
 // checkKeyOwnership refuses a commit that may or may not be the request of the session's idempotency key.
 // With the key it could settle another request, and without the key it could apply on every retry.
-func (session *Session) checkKeyOwnership() error {
-	if suspension := &session.idempotency.suspension; !suspension.isActive || suspension.hasFallback || session.ownsSuspendedKey {
+func (requests *requestControl) checkKeyOwnership() error {
+	if suspension := &requests.idempotency.suspension; !suspension.isActive || suspension.hasFallback || requests.transactions.ownsSuspendedKey {
 		return nil
 	}
 	return sqlerror.NewError(sqlerror.CodeTransactionInProgress, "The idempotency key %.100q was set for another statement, which failed or could not be prepared. "+
-		"Nothing was written, and the key is cleared. Run the transaction again; if it needs a key, set that after preparing", session.idempotency.key)
+		"Nothing was written, and the key is cleared. Run the transaction again; if it needs a key, set that after preparing", requests.idempotency.key)
 }

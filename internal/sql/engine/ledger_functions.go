@@ -41,19 +41,19 @@ func computeReceipt(execution *execution, arguments []table.Value) (table.Value,
 
 // checkReceiptAccess keeps the row key in an aborted transaction's receipt from a user who
 // can read neither its table nor ledger.transactions.
-func (session *Session) checkReceiptAccess(position proof.Position) error {
-	if position == session.last.position || session.checkTablePrivilege(account.Select, catalog.SystemDatabase, "transactions") == nil {
+func (client *clientContext) checkReceiptAccess(position proof.Position) error {
+	if position == client.last.position || client.checkTablePrivilege(account.Select, catalog.SystemDatabase, "transactions") == nil {
 		return nil
 	}
-	node := session.engine.node
-	outcome, err := readthrough.RunCancelable(session.Context(), func() (proof.Outcome, error) {
+	node := client.engine.node
+	outcome, err := readthrough.RunCancelable(client.Context(), func() (proof.Outcome, error) {
 		_, outcome, err := ledgerdb.ReadOutcome(node, position)
 		return outcome, err
 	})
 	if err != nil || len(outcome.Key) == 0 {
 		return err
 	}
-	if schema := node.Store().Snapshot().Catalog().GetSchema(outcome.Table); schema != nil && session.checkTablePrivilege(account.Select, schema.Database, schema.Name) == nil {
+	if schema := node.Store().Snapshot().Catalog().GetSchema(outcome.Table); schema != nil && client.checkTablePrivilege(account.Select, schema.Database, schema.Name) == nil {
 		return nil
 	}
 	return sqlerror.NewError(sqlerror.CodeTableAccessDenied,
@@ -73,7 +73,7 @@ func computeDigest(execution *execution, arguments []table.Value) (table.Value, 
 
 func computeOutcome(execution *execution, arguments []table.Value) (table.Value, error) {
 	ctx, node, keyOrHash := execution.scalar.Cancel, execution.session.engine.node, strings.Clone(arguments[0].Text())
-	isKey := keyOrHash == execution.session.idempotency.key
+	isKey := keyOrHash == execution.session.requests.idempotency.key
 	outcome, err := readthrough.RunCancelable(ctx, func() (string, error) { return node.LookUpOutcome(ctx, keyOrHash, isKey) })
 	if err != nil {
 		return table.Value{}, err

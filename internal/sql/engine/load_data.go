@@ -23,11 +23,11 @@ func (execution *execution) executeLoadData(cached *statement, tree *ast.Load) (
 	session := execution.session
 	readFile := sync.OnceValues(func() ([]byte, error) { return session.readLocalFile(tree.Infile) })
 	var file []byte
-	if session.idempotency.key != "" && bool(tree.Local) {
+	if session.requests.idempotency.key != "" && bool(tree.Local) {
 		if file, err = readFile(); err != nil {
 			switch clienterror.Build(err).Code {
 			case sqlerror.CodeLocalFileDisabled, sqlerror.CodeTransactionTooLarge:
-				return result, session.settleRefusal(execution.text, err)
+				return result, session.requests.settleRefusal(execution.text, err)
 			}
 			return result, err // After an overload or a lost connection, a fence could abort the client's retry.
 		}
@@ -69,8 +69,8 @@ func (execution *execution) loadFile(tree *ast.Load, readFile func() ([]byte, er
 	return result, err
 }
 
-func (session *Session) readLocalFile(name string) ([]byte, error) {
-	file, err := session.conn.RequestLocalFile(name)
+func (client *clientContext) readLocalFile(name string) ([]byte, error) {
+	file, err := client.conn.RequestLocalFile(name)
 	if err != nil {
 		return nil, err
 	}

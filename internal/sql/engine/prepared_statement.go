@@ -43,7 +43,7 @@ func (session *Session) Prepare(text string) (wire.Statement, error) {
 func (session *Session) RefusePrepare(text string, cause error) error {
 	session.startStatement(text)
 	session.statement.isPrepare = true
-	return session.finishStatement(session.settleRefusal(text, cause))
+	return session.finishStatement(session.requests.settleRefusal(text, cause))
 }
 
 func (session *Session) prepareStatement(text string) (prepared *preparedStatement, err error) {

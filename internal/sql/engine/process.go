@@ -68,17 +68,17 @@ func (process *process) setDatabase(name string) {
 }
 
 // interrupt cancels the running statement and, if closesConnection, ends the session.
-func (session *Session) interrupt(closesConnection bool) {
-	session.process.mutex.Lock()
-	defer session.process.mutex.Unlock()
-	session.interruptLocked(closesConnection)
+func (client *clientContext) interrupt(closesConnection bool) {
+	client.process.mutex.Lock()
+	defer client.process.mutex.Unlock()
+	client.interruptLocked(closesConnection)
 }
 
-func (session *Session) interruptLocked(closesConnection bool) {
-	process := &session.process
+func (client *clientContext) interruptLocked(closesConnection bool) {
+	process := &client.process
 	if closesConnection {
 		process.isClosed = true
-		_ = session.conn.Close() // It may be closed already.
+		_ = client.conn.Close() // It may be closed already.
 	}
 	if process.isRunning || closesConnection {
 		process.cancel()
@@ -112,11 +112,11 @@ func (engine *Engine) CloseAbandonedSessions(minimumAge time.Duration) {
 }
 
 // describeProcess returns the rest of the running packet as the statement, and its grammar.
-func (session *Session) describeProcess() (introspect.Process, parse.Options) {
-	process := &session.process
+func (client *clientContext) describeProcess() (introspect.Process, parse.Options) {
+	process := &client.process
 	process.mutex.Lock()
 	defer process.mutex.Unlock()
-	return introspect.Process{ID: session.id, User: session.userName, Database: process.database, Statement: process.text, StartTime: process.startTime}, process.options
+	return introspect.Process{ID: client.id, User: client.userName, Database: process.database, Statement: process.text, StartTime: process.startTime}, process.options
 }
 
 func (execution *execution) killSession(tree *ast.Kill) error {

@@ -62,7 +62,7 @@ func (execution *execution) executeQuery(cached *statement, tree ast.SelectState
 	})
 	execution.completeRecord(cached, err)
 	if err == nil {
-		execution.session.endResultSet(execution.foundRowCount)
+		execution.session.replies.endResultSet(execution.foundRowCount)
 	}
 	return err
 }
@@ -107,7 +107,7 @@ func (execution *execution) skipSideEffect() bool {
 
 // sendRows writes a result set without its end.
 func (execution *execution) sendRows(planned *statementPlan) (err error) {
-	execution.session.beginResultSet(&planned.result)
+	execution.session.replies.beginResultSet(&planned.result)
 	execution.ctx.Reset(&execution.scalar, nil)
 	execution.resultQuery = planned.query.Query()
 	execution.foundRowCount, err = planned.query.Run(execution.environment, execution.sendRow)
@@ -184,5 +184,5 @@ func (execution *execution) executeSelectInto(cached *statement, variables ast.V
 	} else if values == nil {
 		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeNoData, "No data - zero rows fetched, selected, or processed"))
 	}
-	return session.writeResult(result)
+	return session.replies.writeResult(result)
 }

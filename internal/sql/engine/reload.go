@@ -20,6 +20,19 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
+// dumpLoader follows the dump that a session loads. It restores the tables of a refused one, and validates postponed
+// foreign keys, by running statements of its own in that session.
+type dumpLoader struct {
+	session *Session
+	dumpState
+}
+
+type dumpState struct {
+	reloadedTables []*reloadedTable
+	// unvalidatedTables are those of recordUnvalidatedTables.
+	unvalidatedTables []ddl.Name
+}
+
 // reloadedTable is a table that a dump has dropped, until the dump has moved on from its definition and rows.
 // If one of those is refused, the session restores the table from the history.
 type reloadedTable struct {
@@ -41,22 +54,22 @@ func (reloaded *reloadedTable) hasName(name ddl.Name) bool {
 }
 
 // recordReloadedTables follows the commit of planned.
-func (session *Session) recordReloadedTables(planned *ddl.Plan, commit Commit, isOfDatabase bool) {
+func (dumps *dumpLoader) recordReloadedTables(planned *ddl.Plan, commit Commit, isOfDatabase bool) {
 	for _, schema := range planned.ReloadedTables {
 		added := &reloadedTable{name: ddl.Name{Database: schema.Database, Table: schema.Name}, commit: commit, isOfDatabase: isOfDatabase}
-		added.nextAutoIncrement, _ = session.engine.node.PeekAutoIncrement(schema.ID) // Without it, the restored rows determine the counter.
-		session.reloadedTables = append(slices.DeleteFunc(session.reloadedTables, func(other *reloadedTable) bool { return other.hasName(added.name) }), added)
+		added.nextAutoIncrement, _ = dumps.session.engine.node.PeekAutoIncrement(schema.ID) // Without it, the restored rows determine the counter.
+		dumps.reloadedTables = append(slices.DeleteFunc(dumps.reloadedTables, func(other *reloadedTable) bool { return other.hasName(added.name) }), added)
 	}
 }
 
-// findReloadedTable returns nil unless text creates or fills one of session.reloadedTables.
-func (session *Session) findReloadedTable(text string) *reloadedTable {
-	if len(session.reloadedTables) == 0 {
+// findReloadedTable returns nil unless text creates or fills one of session.dumps.reloadedTables.
+func (dumps *dumpLoader) findReloadedTable(text string) *reloadedTable {
+	if len(dumps.reloadedTables) == 0 {
 		return nil
 	}
-	database, name := parse.FindLoadedTable(text, session.ParserOptions)
-	for _, reloaded := range session.reloadedTables {
-		if reloaded.hasName(ddl.Name{Database: cmp.Or(database, session.database), Table: name}) {
+	database, name := parse.FindLoadedTable(text, dumps.session.ParserOptions)
+	for _, reloaded := range dumps.reloadedTables {
+		if reloaded.hasName(ddl.Name{Database: cmp.Or(database, dumps.session.database), Table: name}) {
 			return reloaded
 		}
 	}
@@ -64,34 +77,34 @@ func (session *Session) findReloadedTable(text string) *reloadedTable {
 }
 
 // checkFailedReload keeps a client that continues after errors from adding the rest of a dump's rows to the restored ones.
-func (session *Session) checkFailedReload(text string) error {
-	if reloaded := session.findReloadedTable(text); reloaded != nil && reloaded.hasFailed {
+func (dumps *dumpLoader) checkFailedReload(text string) error {
+	if reloaded := dumps.findReloadedTable(text); reloaded != nil && reloaded.hasFailed {
 		return sqlerror.NewError(sqlerror.CodeTransactionInProgress, "The load of table %s has failed. Drop the table again, or SET unique_checks = 1 to write to it", reloaded.name)
 	}
 	return nil
 }
 
 // trackReload follows the statement text, whose result is cause, and returns the error for the client.
-func (session *Session) trackReload(text string, cause error) error {
-	target, isOpen := session.findReloadedTable(text), session.isInTransaction()
-	if index := slices.IndexFunc(session.reloadedTables, (*reloadedTable).hasPendingRows); index >= 0 && cause != nil && !isOpen {
-		target = session.reloadedTables[index] // The commit of its rows was refused.
+func (dumps *dumpLoader) trackReload(text string, cause error) error {
+	target, isOpen := dumps.findReloadedTable(text), dumps.session.isInTransaction()
+	if index := slices.IndexFunc(dumps.reloadedTables, (*reloadedTable).hasPendingRows); index >= 0 && cause != nil && !isOpen {
+		target = dumps.reloadedTables[index] // The commit of its rows was refused.
 	}
 	switch {
-	case !session.isLoadingDump():
-		session.reloadedTables = nil
-	case session.statement.isPrepare:
+	case !dumps.session.isLoadingDump():
+		dumps.reloadedTables = nil
+	case dumps.session.statement.isPrepare:
 	case cause == nil && target != nil && isOpen:
-		target.isCreated, target.pendingRowCount = true, target.pendingRowCount+uint64(max(session.affectedRowCount, 0))
+		target.isCreated, target.pendingRowCount = true, target.pendingRowCount+uint64(max(dumps.session.affectedRowCount, 0))
 	case cause == nil && target != nil:
-		target.isCreated, target.committedRowCount = true, target.committedRowCount+uint64(max(session.affectedRowCount, 0))
+		target.isCreated, target.committedRowCount = true, target.committedRowCount+uint64(max(dumps.session.affectedRowCount, 0))
 	case cause == nil && !parse.IsBlank(text) && !parse.StartsWithKeyword(text, "SET", "LOCK", "ALTER", "BEGIN", "START", "SHOW"):
-		session.reloadedTables = slices.DeleteFunc(session.reloadedTables, func(other *reloadedTable) bool { return other.isCreated })
-	case cause != nil && target != nil && !target.hasFailed && !isAttemptError(cause) && session.idempotency.key == "":
-		cause = session.restoreAfterRefusal(target, clienterror.Build(cause))
+		dumps.reloadedTables = slices.DeleteFunc(dumps.reloadedTables, func(other *reloadedTable) bool { return other.isCreated })
+	case cause != nil && target != nil && !target.hasFailed && !isAttemptError(cause) && dumps.session.requests.idempotency.key == "":
+		cause = dumps.restoreAfterRefusal(target, clienterror.Build(cause))
 	}
-	if !session.isInTransaction() {
-		for _, reloaded := range session.reloadedTables {
+	if !dumps.session.isInTransaction() {
+		for _, reloaded := range dumps.reloadedTables {
 			reloaded.pendingRowCount = 0
 		}
 	}
@@ -101,45 +114,45 @@ func (session *Session) trackReload(text string, cause error) error {
 func (reloaded *reloadedTable) hasPendingRows() bool { return reloaded.pendingRowCount > 0 }
 
 // confirmReloadedRows follows the commit of the session's transaction.
-func (session *Session) confirmReloadedRows() {
-	for _, reloaded := range session.reloadedTables {
+func (dumps *dumpLoader) confirmReloadedRows() {
+	for _, reloaded := range dumps.reloadedTables {
 		reloaded.committedRowCount, reloaded.pendingRowCount = reloaded.committedRowCount+reloaded.pendingRowCount, 0
 	}
 }
 
 // restoreAfterRefusal rolls back, and restores failed and the tables that thereby lose rows. If the database of failed
 // was dropped, it also restores the tables that the dump has not reached.
-func (session *Session) restoreAfterRefusal(failed *reloadedTable, cause *sqlerror.Error) error {
-	session.Rollback()
+func (dumps *dumpLoader) restoreAfterRefusal(failed *reloadedTable, cause *sqlerror.Error) error {
+	dumps.session.Rollback()
 	var outcomes []string
-	for _, reloaded := range session.reloadedTables {
+	for _, reloaded := range dumps.reloadedTables {
 		isRefused := reloaded == failed || reloaded.hasPendingRows()
 		if !isRefused && (reloaded.isCreated || !reloaded.isOfDatabase || reloaded.commit != failed.commit) {
 			continue
-		} else if err := session.restoreTable(reloaded); err != nil {
+		} else if err := dumps.restoreTable(reloaded); err != nil {
 			outcomes = append(outcomes, fmt.Sprintf("Table %s could not be restored, and its earlier rows are at height %d: %s", reloaded.name, reloaded.commit.Height-1, clienterror.Build(err).Message))
 		} else if isRefused {
 			outcomes = append(outcomes, fmt.Sprintf("Table %s has been restored to its state before the dump dropped it", reloaded.name))
 		}
 	}
 	// A client usually stops at the error, so it does not reach the end of the dump, which validates the foreign keys.
-	session.pruneUnvalidatedTables()
-	pending := session.unvalidatedTables
-	if err := session.runIsolated(func() error {
-		session.unvalidatedTables, session.PostponesForeignKeys = pending, false
-		return session.runValidationJobs()
+	dumps.pruneUnvalidatedTables()
+	pending := dumps.unvalidatedTables
+	if err := dumps.session.runIsolated(func() error {
+		dumps.unvalidatedTables, dumps.session.PostponesForeignKeys = pending, false
+		return dumps.runValidationJobs()
 	}); err != nil {
 		outcomes = append(outcomes, "Some foreign keys remain unvalidated")
 	}
 	failed.isCreated, failed.hasFailed = true, true
-	session.reloadedTables = []*reloadedTable{failed}
+	dumps.reloadedTables = []*reloadedTable{failed}
 	return sqlerror.NewError(cause.Code, "%.512s. %s", cause.Message, strings.Join(outcomes, ". "))
 }
 
 // restoreTable runs with the session's privileges, which ddl.Plan.ReloadedTables shows to suffice.
-func (session *Session) restoreTable(reloaded *reloadedTable) error {
-	store, name := session.engine.node.Store(), reloaded.name
-	earlier, err := loadSnapshot(session.Context(), store, reloaded.commit.Height-1)
+func (dumps *dumpLoader) restoreTable(reloaded *reloadedTable) error {
+	store, name := dumps.session.engine.node.Store(), reloaded.name
+	earlier, err := loadSnapshot(dumps.session.Context(), store, reloaded.commit.Height-1)
 	if err != nil {
 		return err
 	}
@@ -147,41 +160,41 @@ func (session *Session) restoreTable(reloaded *reloadedTable) error {
 	if err != nil {
 		return err
 	}
-	if err := session.runIsolated(func() error { return session.recreateTable(reloaded, earlier, schema) }); err != nil {
+	if err := dumps.session.runIsolated(func() error { return dumps.recreateTable(reloaded, earlier, schema) }); err != nil {
 		return err
 	}
-	session.recordUnvalidatedTables(&ddl.Plan{Table: name, Commands: []txbody.Command{txbody.CreateTable{Schema: schema}}})
+	dumps.recordUnvalidatedTables(&ddl.Plan{Table: name, Commands: []txbody.Command{txbody.CreateTable{Schema: schema}}})
 	return nil
 }
 
 // recreateTable replaces the table of reloaded by the one that schema describes in earlier. It changes the session's settings.
-func (session *Session) recreateTable(reloaded *reloadedTable, earlier *state.Snapshot, schema *table.Schema) error {
-	store, name := session.engine.node.Store(), reloaded.name
-	session.database, session.IsAutocommit, session.KeepsZeroAutoIncrement, session.TimeZone = name.Database, true, true, time.UTC
+func (dumps *dumpLoader) recreateTable(reloaded *reloadedTable, earlier *state.Snapshot, schema *table.Schema) error {
+	store, name := dumps.session.engine.node.Store(), reloaded.name
+	dumps.session.database, dumps.session.IsAutocommit, dumps.session.KeepsZeroAutoIncrement, dumps.session.TimeZone = name.Database, true, true, time.UTC
 	if loaded := store.Snapshot().Catalog().FindSchema(name.Database, name.Table); loaded != nil {
 		if !reloaded.isCreated || store.Snapshot().VersionCount(loaded.ID) > reloaded.committedRowCount {
 			return sqlerror.NewError(sqlerror.CodeConflict, "another session has created or written the table since")
 		}
-		if err := session.runIsolated(func() error {
+		if err := dumps.session.runIsolated(func() error {
 			// A dump's DROP would refuse a table that cannot be filled.
-			return cmp.Or(session.Set(variable.UniqueChecks, table.NewBool(true)), session.executeInternalDDL(fmt.Sprint("DROP TABLE ", name)))
+			return cmp.Or(dumps.session.Set(variable.UniqueChecks, table.NewBool(true)), dumps.executeInternalDDL(fmt.Sprint("DROP TABLE ", name)))
 		}); err != nil {
 			return err
 		}
 	}
-	if err := session.executeInternalDDL(ddl.FormatCreateTable(schema, earlier.Catalog(), session.engine.getMembership(), reloaded.nextAutoIncrement, time.UTC)); err != nil {
+	if err := dumps.executeInternalDDL(ddl.FormatCreateTable(schema, earlier.Catalog(), dumps.session.engine.getMembership(), reloaded.nextAutoIncrement, time.UTC)); err != nil {
 		return err
 	}
 	// The batch of the DROP can have written to the table before it.
-	final, err := loadSnapshot(session.Context(), store, reloaded.commit.Height)
+	final, err := loadSnapshot(dumps.session.Context(), store, reloaded.commit.Height)
 	if err != nil {
 		return err
 	}
-	return session.copyRows(final, schema)
+	return dumps.copyRows(final, schema)
 }
 
 // copyRows inserts the rows that schema has in source into the present table of that name.
-func (session *Session) copyRows(source *state.Snapshot, schema *table.Schema) error {
+func (dumps *dumpLoader) copyRows(source *state.Snapshot, schema *table.Schema) error {
 	if schema.HasConfidentialColumns() && source.RowCount(schema.ID) > 0 {
 		return sqlerror.NewError(sqlerror.CodeConflict, "another session has written confidential values to the table")
 	}
@@ -195,7 +208,7 @@ func (session *Session) copyRows(source *state.Snapshot, schema *table.Schema) e
 	if err != nil {
 		return err
 	}
-	insert, series, limits := newStatement(schema.Database, parsed, nil), transactionSeries{session: session}, &session.engine.getMembership().Limits
+	insert, series, limits := newStatement(schema.Database, parsed, nil), transactionSeries{session: dumps.session}, &dumps.session.engine.getMembership().Limits
 	rows, ctx := source.Scan(schema.ID, state.Range{Index: table.PrimaryIndex}), scalar.Context{Statement: &scalar.Statement{Zone: time.UTC}}
 	defer rows.Close()
 	values := make([]table.Value, len(schema.Columns))

@@ -36,37 +36,37 @@ type earlierCommit struct {
 
 // findEarlierCommit returns nil unless key has committed or the open transaction is a repetition.
 // An internal error becomes an unknown outcome, because a client takes any final error to mean that key has not committed.
-func (session *Session) findEarlierCommit(key string) (*earlierCommit, error) {
-	if key == "" || session.request.earlier != nil {
-		return session.request.earlier, nil
+func (requests *requestControl) findEarlierCommit(key string) (*earlierCommit, error) {
+	if key == "" || requests.transactions.request.earlier != nil {
+		return requests.transactions.request.earlier, nil
 	}
-	earlier, err := session.loadEarlierCommit(key)
+	earlier, err := requests.loadEarlierCommit(key)
 	if err != nil && clienterror.Build(err).Code == sqlerror.CodeUnknown {
 		err = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The idempotency key may have committed, but this node cannot read that transaction; retry on another node: %v", err)
 	}
 	return earlier, err
 }
 
-func (session *Session) loadEarlierCommit(key string) (*earlierCommit, error) {
-	node := session.engine.node
+func (requests *requestControl) loadEarlierCommit(key string) (*earlierCommit, error) {
+	node := requests.client.engine.node
 	snapshot := node.Store().Snapshot()
-	if known := session.idempotency.uncommittedHeight; known != 0 && known == snapshot.Height() && key == session.idempotency.key {
+	if known := requests.idempotency.uncommittedHeight; known != 0 && known == snapshot.Height() && key == requests.idempotency.key {
 		return nil, nil
 	}
-	readTime := func() (proof.Timestamp, error) { return session.engine.transactionTime.readAt(snapshot) }
+	readTime := func() (proof.Timestamp, error) { return requests.client.engine.transactionTime.readAt(snapshot) }
 	position, isCommitted, err := catalog.LookUpIdempotencyKeyAt(snapshot.GetData, readTime, node.Party(), table.NewString(key).Bytes())
-	if !isCommitted && err == nil && key == session.idempotency.key {
-		session.idempotency.uncommittedHeight = snapshot.Height()
+	if !isCommitted && err == nil && key == requests.idempotency.key {
+		requests.idempotency.uncommittedHeight = snapshot.Height()
 	}
 	if !isCommitted || err != nil {
 		return nil, err
 	}
-	earlier, err := readthrough.RunCancelable(session.Context(), func() (*earlierCommit, error) { return readEarlierCommit(node, position) })
+	earlier, err := readthrough.RunCancelable(requests.client.Context(), func() (*earlierCommit, error) { return readEarlierCommit(node, position) })
 	if err != nil {
 		return nil, err
 	}
 	earlier.key = key
-	if earlier.record, err = session.engine.requestCipher.Decrypt(snapshot.GetData, key, earlier.body.RequestRecord); err != nil {
+	if earlier.record, err = requests.client.engine.requestCipher.Decrypt(snapshot.GetData, key, earlier.body.RequestRecord); err != nil {
 		return nil, err
 	}
 	return earlier, nil
@@ -157,10 +157,10 @@ func (earlier *earlierCommit) newOverlapError() error {
 }
 
 // commitsAlone reports whether a write statement is a transaction of its own.
-func (session *Session) commitsAlone(cached *statement) bool {
+func (control *transactionControl) commitsAlone(cached *statement) bool {
 	switch cached.parsed.Tree.(type) {
 	case *ast.Insert, *ast.Update, *ast.Delete, *ast.Load:
-		return session.IsAutocommit && !session.isExplicit
+		return control.settings.IsAutocommit && !control.isExplicit
 	}
 	return true
 }
@@ -195,7 +195,7 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 		} else if transaction.Height() < earlier.Height {
 			return earlier.newOverlapError() // Later queries would miss the rows that this statement reports.
 		}
-		recorded, err = session.matchStatement(fingerprint, execution.text)
+		recorded, err = session.requests.matchStatement(fingerprint, execution.text)
 		if err == nil && !isAuthorized {
 			return sqlerror.NewError(sqlerror.CodeUnknownOutcome, "The idempotency key already committed at position %d under another account, and nothing was written again. "+
 				"The schema has changed, so this account's privileges for the statement cannot be checked; repeat it under the first account", earlier.Position)
@@ -213,7 +213,7 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 		session.last = lastTransaction{}
 	}
 	if err == nil && isAutocommit {
-		err = session.repeatCommit(earlier)
+		err = session.requests.repeatCommit(earlier)
 	}
 	if err == nil && len(earlier.body.Commands) > 0 {
 		err = checkVotes(session.statement.commit)
@@ -228,8 +228,8 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 }
 
 // matchStatement may skip recorded statements, which a client omits if it finds their rows.
-func (session *Session) matchStatement(fingerprint requestrecord.Fingerprint, text string) (requestrecord.Statement, error) {
-	request, earlier, start := &session.request, session.request.earlier, 0
+func (requests *requestControl) matchStatement(fingerprint requestrecord.Fingerprint, text string) (requestrecord.Statement, error) {
+	request, earlier, start := &requests.transactions.request, requests.transactions.request.earlier, 0
 	if count := len(earlier.matchedIndexes); count > 0 {
 		start = earlier.matchedIndexes[count-1] + 1
 		if request.statements[count-1].RefusedCount < earlier.record.Statements[start-1].RefusedCount {
@@ -237,7 +237,7 @@ func (session *Session) matchStatement(fingerprint requestrecord.Fingerprint, te
 			return requestrecord.Statement{}, earlier.newRecordedError(sqlerror.CodeTransactionTooLarge)
 		}
 	}
-	getRefusalFingerprint := sync.OnceValue(func() requestrecord.Fingerprint { return session.computeRefusalFingerprint(text) })
+	getRefusalFingerprint := sync.OnceValue(func() requestrecord.Fingerprint { return requests.client.computeRefusalFingerprint(text) })
 	offset := slices.IndexFunc(earlier.record.Statements[start:], func(other requestrecord.Statement) bool {
 		return other.Fingerprint == fingerprint || other.ErrorCode != 0 && other.Fingerprint == getRefusalFingerprint()
 	})
@@ -257,27 +257,27 @@ func (earlier *earlierCommit) newRecordedError(code sqlerror.Code) error {
 }
 
 // repeatCommit gives the statement that ends a transaction the result of earlier.
-func (session *Session) repeatCommit(earlier *earlierCommit) error {
-	if err := session.request.beginRepetition(earlier); err != nil {
+func (requests *requestControl) repeatCommit(earlier *earlierCommit) error {
+	if err := requests.transactions.request.beginRepetition(earlier); err != nil {
 		return err
 	}
 	for index, matchedIndex := range earlier.matchedIndexes {
-		if recorded := &earlier.record.Statements[matchedIndex]; recorded.ErrorCode == 0 && recorded.IsUndone != session.request.statements[index].IsUndone {
+		if recorded := &earlier.record.Statements[matchedIndex]; recorded.ErrorCode == 0 && recorded.IsUndone != requests.transactions.request.statements[index].IsUndone {
 			return earlier.reportMismatch()
 		}
 	}
-	session.last = lastTransaction{position: earlier.Position}
-	if err := session.engine.node.ConfirmCommit(session.Context(), earlier.Height); err != nil {
+	requests.client.last = lastTransaction{position: earlier.Position}
+	if err := requests.client.engine.node.ConfirmCommit(requests.client.Context(), earlier.Height); err != nil {
 		return newMissingReceiptError(earlier.Position, err)
 	}
-	if err := session.engine.waitForJob(session.Context(), earlier.Commit); err != nil {
+	if err := requests.client.engine.waitForJob(requests.client.Context(), earlier.Commit); err != nil {
 		// No retry under the key can change the job's result.
 		if failure := clienterror.Build(err); failure.Code == sqlerror.CodeOverloaded {
 			return sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "The schema change under this idempotency key has failed: %v; run it again under a new key", err)
 		}
 		return err
 	}
-	session.statement.hasCommit, session.statement.commit = true, earlier.Commit
-	session.addWarning("Note", sqlerror.NewError(sqlerror.CodeUnknown, "The idempotency key already committed at position %d; nothing was written again", earlier.Position))
+	requests.client.statement.hasCommit, requests.client.statement.commit = true, earlier.Commit
+	requests.client.addWarning("Note", sqlerror.NewError(sqlerror.CodeUnknown, "The idempotency key already committed at position %d; nothing was written again", earlier.Position))
 	return nil
 }

@@ -58,7 +58,7 @@ var errKeyCommitted = errors.New("the idempotency key has committed")
 // executeRequest calls run for a write statement, unless its idempotency key has committed. file is that of LOAD DATA.
 func (execution *execution) executeRequest(cached *statement, file []byte, run func() (dml.Result, error)) (dml.Result, error) {
 	session := execution.session
-	key, request := session.idempotency.key, &session.request
+	key, request := session.requests.idempotency.key, &session.request
 	if err := request.checkKey(key); err != nil {
 		return dml.Result{}, err
 	} else if key == "" {
@@ -70,13 +70,13 @@ func (execution *execution) executeRequest(cached *statement, file []byte, run f
 	}
 	request.file = file
 	fingerprint := execution.computeFingerprint(cached, file)
-	earlier, err := session.findEarlierCommit(key)
+	earlier, err := session.requests.findEarlierCommit(key)
 	if err != nil {
 		return dml.Result{}, err
 	} else if earlier != nil {
 		return execution.repeatStatement(cached, fingerprint, earlier)
 	}
-	if err := session.checkRecordSpace(); err != nil {
+	if err := session.requests.checkRecordSpace(); err != nil {
 		return dml.Result{}, err
 	}
 	if session.commitsAlone(cached) {
@@ -88,14 +88,14 @@ func (execution *execution) executeRequest(cached *statement, file []byte, run f
 		return result, cause
 	}
 	if cause != nil || !session.isInTransaction() {
-		if earlier, err := session.settleKey(key, cause); err != nil {
+		if earlier, err := session.requests.settleKey(key, cause); err != nil {
 			return dml.Result{}, err
 		} else if earlier != nil {
 			return execution.repeatStatement(cached, fingerprint, earlier)
 		}
 	}
 	if session.isInTransaction() {
-		session.addRequestStatement(execution.describeStatement(fingerprint, cause))
+		session.requests.addRequestStatement(execution.describeStatement(fingerprint, cause))
 	}
 	return result, cause
 }
@@ -109,21 +109,21 @@ func (request *requestState) checkStatementCount() error {
 }
 
 // checkRecordSpace counts a refusal and fails unless the request record can take another statement.
-func (session *Session) checkRecordSpace() error {
-	if session.transaction == nil || session.isReadOnly() || session.transaction.GetFreeBytes() >= session.computeRecordSize() {
-		return session.request.checkStatementCount()
+func (requests *requestControl) checkRecordSpace() error {
+	if requests.transactions.transaction == nil || requests.transactions.isReadOnly() || requests.transactions.transaction.GetFreeBytes() >= requests.computeRecordSize() {
+		return requests.transactions.request.checkStatementCount()
 	}
-	session.request.countRefusal()
+	requests.transactions.request.countRefusal()
 	return sqlerror.NewError(sqlerror.CodeTransactionTooLarge, "The transaction has no room to record another write statement under its idempotency key")
 }
 
-func (session *Session) addRequestStatement(added requestrecord.Statement) {
-	request := &session.request
+func (requests *requestControl) addRequestStatement(added requestrecord.Statement) {
+	request := &requests.transactions.request
 	if request.statements == nil {
 		const typicalStatementCount = 4
 		request.statements = make([]requestrecord.Statement, 0, typicalStatementCount)
 	}
-	request.key, request.statements = session.idempotency.key, append(request.statements, added)
+	request.key, request.statements = requests.idempotency.key, append(request.statements, added)
 	request.statementBytes += added.ComputeEncodedSize()
 }
 
@@ -149,62 +149,62 @@ func (execution *execution) describeStatement(fingerprint requestrecord.Fingerpr
 }
 
 // computeRecordSize bounds the result of encryptRequest after one more statement.
-func (session *Session) computeRecordSize() int {
+func (requests *requestControl) computeRecordSize() int {
 	const headerAndStatementBytes = 512
-	if session.idempotency.key == "" {
+	if requests.idempotency.key == "" {
 		return 0
 	}
-	return session.request.statementBytes + headerAndStatementBytes
+	return requests.transactions.request.statementBytes + headerAndStatementBytes
 }
 
 // reserveRecord keeps a statement's writes from using the bytes of the request record, and those for failed statements after it.
-func (session *Session) reserveRecord() {
+func (requests *requestControl) reserveRecord() {
 	const failedStatementBytes = 2 << 10
-	size := session.computeRecordSize()
+	size := requests.computeRecordSize()
 	if size > 0 {
 		size += failedStatementBytes
 	}
-	session.transaction.ReserveBytes(size)
+	requests.transactions.transaction.ReserveBytes(size)
 }
 
 // encryptRequest returns txbody.Body.RequestRecord for the session's transaction.
-func (session *Session) encryptRequest() []byte {
-	key, request := session.idempotency.key, &session.request
+func (requests *requestControl) encryptRequest() []byte {
+	key, request := requests.idempotency.key, &requests.transactions.request
 	if key == "" {
 		return nil
 	}
-	record := requestrecord.Record{User: session.userName, Statements: request.statements}
+	record := requestrecord.Record{User: requests.client.userName, Statements: request.statements}
 	if request.running != nil {
 		record.IsAutocommit, record.Statements = true, []requestrecord.Statement{request.running.describeStatement(request.runningFingerprint, nil)}
 	}
-	if code := cmp.Or(session.idempotency.omittedErrorCode, session.missingKeyCode); code != 0 {
+	if code := cmp.Or(requests.idempotency.omittedErrorCode, requests.transactions.missingKeyCode); code != 0 {
 		record.MarkIncomplete(code)
 	} else if request.hasUnrecordedStatement {
 		record.MarkIncomplete(errLateKey.Code)
 	}
-	return session.engine.requestCipher.Encrypt(session.transaction.Rules(), session.engine.node.Store().Height(), key, &record)
+	return requests.client.engine.requestCipher.Encrypt(requests.transactions.transaction.Rules(), requests.client.engine.node.Store().Height(), key, &record)
 }
 
 // commitRequest commits the open transaction, or reports the earlier commit that it repeats.
 func (session *Session) commitRequest() error {
 	session.statement.hasCommit = true
-	key := session.idempotency.key
+	key := session.requests.idempotency.key
 	if err := session.request.checkKey(key); err != nil {
 		return err
 	}
-	earlier, err := session.findEarlierCommit(key)
+	earlier, err := session.requests.findEarlierCommit(key)
 	if earlier == nil && err == nil {
 		cause := session.commitWithRetries()
-		session.delayFencedAttempt(cause)
+		session.requests.delayFencedAttempt(cause)
 		if key == "" || !session.hasWriteStatement || isAttemptError(cause) || session.statement.commit.Position != 0 {
 			return cause
 		}
-		if earlier, err = session.settleKey(key, cause); earlier == nil {
+		if earlier, err = session.requests.settleKey(key, cause); earlier == nil {
 			return cmp.Or(err, cause)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return session.repeatCommit(earlier)
+	return session.requests.repeatCommit(earlier)
 }

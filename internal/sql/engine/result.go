@@ -12,61 +12,70 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-func (session *Session) updateStatus() {
-	conn := session.conn
+// replyWriter sends a session's results, with their status flags, labels and receipts.
+type replyWriter struct {
+	client       *clientContext
+	transactions *transactionControl
+	// batchHeight is the height at which the running BATCH LIMIT statement selects its keys, and otherwise 0.
+	// All of that statement's transactions use it for LEDGER_HEIGHT() and as the newest height of AS OF.
+	batchHeight proof.Height
+}
+
+func (replies *replyWriter) updateStatus() {
+	conn := replies.client.conn
 	conn.Status &= wire.StatusMoreResults
-	if session.IsAutocommit {
+	if replies.client.IsAutocommit {
 		conn.Status |= wire.StatusAutocommit
 	}
-	if session.isInTransaction() {
+	if replies.transactions.isInTransaction() {
 		conn.Status |= wire.StatusInTransaction
 	}
-	conn.WarningCount = uint16(len(session.warnings))
+	conn.WarningCount = uint16(len(replies.client.warnings))
 }
 
 // getHeight returns the height that the statement reads. A row lock can raise it
 // during the statement.
-func (session *Session) getHeight() proof.Height {
-	if session.isExport() {
-		return session.engine.exportHeight
+func (replies *replyWriter) getHeight() proof.Height {
+	if replies.client.isExport() {
+		return replies.client.engine.exportHeight
 	}
-	if session.batchHeight != 0 {
-		return session.batchHeight
+	if replies.batchHeight != 0 {
+		return replies.batchHeight
 	}
-	if session.transaction != nil {
-		return session.transaction.Height()
+	if replies.transactions.transaction != nil {
+		return replies.transactions.transaction.Height()
 	}
-	return max(session.statement.height, session.statement.commit.Height)
+	return max(replies.client.statement.height, replies.client.statement.commit.Height)
 }
 
 // beginResultSet starts a result set that is labeled with the statement's height, and
 // raises a warning if it is stale. Write the rows to the connection.
-func (session *Session) beginResultSet(columns *wire.ColumnSet) {
-	if statement := &session.statement; !statement.hasSnapshot && statement.commit.Position == 0 {
-		statement.isStale = session.engine.node.BeginRead(session.Context())
-		statement.height = session.engine.node.Store().Height()
+func (replies *replyWriter) beginResultSet(columns *wire.ColumnSet) {
+	if statement := &replies.client.statement; !statement.hasSnapshot && statement.commit.Position == 0 {
+		statement.isStale = replies.client.engine.node.BeginRead(replies.client.Context())
+		statement.height = replies.client.engine.node.Store().Height()
 	}
-	suffix := strconv.AppendUint(append(make([]byte, 0, 32), '@'), uint64(session.getHeight()), 10)
-	if session.statement.isStale {
+	suffix := strconv.AppendUint(append(make([]byte, 0, 32), '@'), uint64(replies.getHeight()), 10)
+	if replies.client.statement.isStale {
 		suffix = append(suffix, ":stale"...)
 	}
-	session.warnIfStale()
-	session.updateStatus()
-	session.conn.BeginResultSet(columns, wire.Label{Field: session.LabelField, Suffix: suffix})
+	replies.warnIfStale()
+	replies.updateStatus()
+	replies.client.conn.BeginResultSet(columns, wire.Label{Field: replies.client.LabelField, Suffix: suffix})
 }
 
 // warnIfStale raises one warning, also for a statement that fails after its result set has begun.
-func (session *Session) warnIfStale() {
-	if session.statement.isStale && !slices.ContainsFunc(session.warnings, func(raised warning) bool { return raised.cause.Code == sqlerror.CodeStaleRead }) {
-		session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeStaleRead, "Stale read at ledger height %d: this node may lack newer transactions", session.getHeight()))
+func (replies *replyWriter) warnIfStale() {
+	if replies.client.statement.isStale && !slices.ContainsFunc(replies.client.warnings, func(raised warning) bool { return raised.cause.Code == sqlerror.CodeStaleRead }) {
+		replies.client.addWarning("Warning", sqlerror.NewError(sqlerror.CodeStaleRead, "Stale read at ledger height %d: this node may lack newer transactions", replies.getHeight()))
 	}
 }
 
 // endResultSet completes a result set. foundRowCount becomes FOUND_ROWS().
-func (session *Session) endResultSet(foundRowCount uint64) {
-	session.affectedRowCount, session.foundRowCount = -1, foundRowCount
-	session.updateStatus()
-	session.conn.EndResultSet()
+func (replies *replyWriter) endResultSet(foundRowCount uint64) {
+	replies.client.affectedRowCount, replies.client.foundRowCount = -1, foundRowCount
+	replies.updateStatus()
+	replies.client.conn.EndResultSet()
 }
 
 func newTextColumn(name string) wire.Column {
@@ -83,26 +92,26 @@ var receiptBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // writeResult reports a successful statement that is not a query. If the statement
 // committed and the session asked for receipts, the report is a row.
-func (session *Session) writeResult(result dml.Result) error {
-	commit := session.statement.commit
+func (replies *replyWriter) writeResult(result dml.Result) error {
+	commit := replies.client.statement.commit
 	if result.GeneratedID != 0 {
-		session.lastInsertID = result.GeneratedID
+		replies.client.lastInsertID = result.GeneratedID
 	}
-	session.affectedRowCount = int64(result.AffectedRows)
-	if !session.statement.hasCommit || !session.ReturnsReceipts {
-		session.warnIfStale()
-		session.updateStatus()
-		session.conn.WriteOK(result.OK)
+	replies.client.affectedRowCount = int64(result.AffectedRows)
+	if !replies.client.statement.hasCommit || !replies.client.ReturnsReceipts {
+		replies.warnIfStale()
+		replies.updateStatus()
+		replies.client.conn.WriteOK(result.OK)
 		return nil
 	}
 	buffer := receiptBufferPool.Get().(*[]byte)
 	defer receiptBufferPool.Put(buffer)
-	receipt, err := session.engine.buildReceipt(buffer, commit.Position)
+	receipt, err := replies.client.engine.buildReceipt(buffer, commit.Position)
 	if err != nil {
 		return err
 	}
-	conn := session.conn
-	session.beginResultSet(receiptColumns)
+	conn := replies.client.conn
+	replies.beginResultSet(receiptColumns)
 	conn.BeginRow()
 	conn.AppendUint(result.AffectedRows)
 	conn.AppendUint(result.LastInsertID)
@@ -137,25 +146,25 @@ func newMissingReceiptError(position proof.Position, cause error) error {
 }
 
 // writeTextRows sends a small result set that the engine computed itself.
-func (session *Session) writeTextRows(names []string, rows ...[]string) error {
+func (replies *replyWriter) writeTextRows(names []string, rows ...[]string) error {
 	columns := make([]wire.Column, len(names))
 	for index, name := range names {
 		columns[index] = newTextColumn(name)
 	}
-	return session.writeRows(columns, rows)
+	return replies.writeRows(columns, rows)
 }
 
-func (session *Session) writeRows(columns []wire.Column, rows [][]string) error {
-	session.beginResultSet(&wire.ColumnSet{Columns: columns})
+func (replies *replyWriter) writeRows(columns []wire.Column, rows [][]string) error {
+	replies.beginResultSet(&wire.ColumnSet{Columns: columns})
 	for _, row := range rows {
-		session.conn.BeginRow()
+		replies.client.conn.BeginRow()
 		for _, text := range row {
-			session.conn.AppendText([]byte(text))
+			replies.client.conn.AppendText([]byte(text))
 		}
-		if err := session.conn.EndRow(); err != nil {
+		if err := replies.client.conn.EndRow(); err != nil {
 			return err
 		}
 	}
-	session.endResultSet(uint64(len(rows)))
+	replies.endResultSet(uint64(len(rows)))
 	return nil
 }

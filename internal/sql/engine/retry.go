@@ -46,8 +46,8 @@ func isRetriedWithTransaction(statement *parse.Statement) bool {
 }
 
 // shouldRetry reports whether err comes from a race, and the client still waits for the result.
-func (session *Session) shouldRetry(err error) bool {
-	return clienterror.IsRetryable(err) && !session.process.isCanceled.Load() && !session.conn.IsDisconnected()
+func (client *clientContext) shouldRetry(err error) bool {
+	return clienterror.IsRetryable(err) && !client.process.isCanceled.Load() && !client.conn.IsDisconnected()
 }
 
 // hasLostLockingRead detects a retry that would queue for a lock only to find that the row has changed.

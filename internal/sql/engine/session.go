@@ -1,95 +1,68 @@
 package engine
 
 import (
-	"context"
-	"strings"
-
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
-	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
-	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
-	"github.com/vinterhall/vinterdb/internal/sql/introspect"
 	"github.com/vinterhall/vinterdb/internal/sql/settings"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
-	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // Session is the state of one connection. Only its connection's goroutine uses it.
 //
-// It implements wire.Session. Every statement runs between startStatement and finishStatement.
+// It implements wire.Session, and coordinates these parts, of which only dumps calls it back. Every statement runs between
+// startStatement and finishStatement.
 type Session struct {
-	sessionState
+	clientContext
 	transactionControl
-	process process
+	requests requestControl
+	replies  replyWriter
+	dumps    dumpLoader
+	locks    lockState
 
-	engine    *Engine
-	conn      *wire.Conn
-	id        uint32
-	userName  string
-	user      *account.Account
-	partyName string
-	database  string
-	// login determines the settings that Reset restores.
-	login *wire.Login
-	// repliedHeight is the node's height at the last reply that the client had to wait for.
-	repliedHeight     proof.Height
-	hasRunTransaction bool
-	// batchHeight is the height at which the running BATCH LIMIT statement selects its keys, and otherwise 0.
-	// All of that statement's transactions use it for LEDGER_HEIGHT() and as the newest height of AS OF.
-	batchHeight proof.Height
-	objects     namedObjects
-}
-
-// sessionState is the part of a session that Reset clears.
-type sessionState struct {
-	settings.Settings
-	statement   statementState
-	idempotency idempotencyState
-	locks       lockState
-
-	diagnostics
-	statementResults
-	last           lastTransaction
-	reloadedTables []*reloadedTable
-	// unvalidatedTables are those of recordUnvalidatedTables.
-	unvalidatedTables []ddl.Name
-	// hasAppliedHints says that the running statement's transaction hints, if any, have taken effect.
-	hasAppliedHints bool
+	engine *Engine
 	// holdsWriteLocks lasts from LOCK TABLES ... WRITE to UNLOCK TABLES or BEGIN.
 	holdsWriteLocks bool
 	// isAdmitted lasts from admitStatement to the end of the transaction.
-	isAdmitted bool
+	isAdmitted        bool
+	hasRunTransaction bool
 }
 
-// statementResults are the values of LAST_INSERT_ID(), FOUND_ROWS() and ROW_COUNT().
-type statementResults struct {
-	lastInsertID, foundRowCount uint64
-	affectedRowCount            int64
+// sessionState is what Reset clears in all parts of a session, except for the transaction.
+type sessionState struct {
+	client                                       clientState
+	idempotency                                  idempotencyState
+	dump                                         dumpState
+	locks                                        lockState
+	hasAppliedHints, holdsWriteLocks, isAdmitted bool
 }
 
-// statementState lasts for one statement.
-type statementState struct {
-	// hasSnapshot says that height and isStale describe what the statement read.
-	hasSnapshot bool
-	height      proof.Height
-	isStale     bool
-	// hasStaleMetadata says that the statement looked up a name or an account on a stale node. Only a failure reports it.
-	hasStaleMetadata bool
-	// commit is set if the statement ended a transaction that may have written.
-	commit    Commit
-	hasCommit bool
-	// isPrepare is set for COM_STMT_PREPARE and PREPARE, which do not run the statement.
-	isPrepare bool
-	// isTruncated says that only a prefix of the text was received.
-	isTruncated bool
-	// coversWholeText says that an error applies to every statement of the text, because they do not run one by one.
-	coversWholeText bool
-	// namedText is the text of the named statement of a PREPARE or EXECUTE that has ended.
-	namedText string
+// swapState installs state, and returns the previous one.
+func (session *Session) swapState(state sessionState) sessionState {
+	swapValues(&state.client, &session.clientState)
+	swapValues(&state.idempotency, &session.requests.idempotency)
+	swapValues(&state.hasAppliedHints, &session.requests.hasAppliedHints)
+	swapValues(&state.dump, &session.dumps.dumpState)
+	swapValues(&state.locks, &session.locks)
+	swapValues(&state.holdsWriteLocks, &session.holdsWriteLocks)
+	swapValues(&state.isAdmitted, &session.isAdmitted)
+	return state
+}
+
+func swapValues[T any](left, right *T) { *left, *right = *right, *left }
+
+// newSession connects the parts of a session.
+func newSession(engine *Engine, conn *wire.Conn, user *account.Account) *Session {
+	session := &Session{engine: engine, clientContext: clientContext{engine: engine, conn: conn, userName: user.Name, user: user}}
+	client, transactions := &session.clientContext, &session.transactionControl
+	*transactions = transactionControl{engine: engine, settings: &client.Settings}
+	session.requests = requestControl{client: client, transactions: transactions}
+	session.replies = replyWriter{client: client, transactions: transactions}
+	session.dumps = dumpLoader{session: session}
+	return session
 }
 
 // OpenSession authenticates a client.
@@ -102,9 +75,8 @@ func (engine *Engine) OpenSession(conn *wire.Conn, id uint32, login *wire.Login)
 		return nil, err
 	}
 	party, _ := engine.getMembership().FindParty(engine.node.Party())
-	session := &Session{engine: engine, conn: conn, id: id, userName: user.Name, user: user, partyName: party.Name, login: login}
-	session.transactionControl = transactionControl{engine: engine, settings: &session.Settings}
-	session.repliedHeight = engine.node.Store().Height()
+	session := newSession(engine, conn, user)
+	session.id, session.partyName, session.login, session.requests.repliedHeight = id, party.Name, login, engine.node.Store().Height()
 	session.objects.memory = &memorybudget.Reservation{Pool: &engine.variableMemory}
 	session.process.renewContext()
 	session.process.isPinned.Store(!session.isMovable())
@@ -126,7 +98,7 @@ func (session *Session) Reset() error {
 	session.Rollback()
 	session.releaseNamedLocks()
 	session.objects.removeAll()
-	session.sessionState = sessionState{}
+	session.swapState(sessionState{})
 	session.updateAdmission()
 	return session.resetSettings()
 }
@@ -134,17 +106,19 @@ func (session *Session) Reset() error {
 func (session *Session) resetSettings() (err error) {
 	session.Settings, err = settings.New(session.login)
 	session.ConfigureConnection(session.conn)
-	session.updateStatus()
+	session.replies.updateStatus()
 	return err
 }
 
 // runIsolated calls run with a copy of the settings, and without the client's transaction, idempotency key, warnings and last receipt.
 func (session *Session) runIsolated(run func() error) error {
-	savedState, savedTransaction, savedDatabase := session.sessionState, session.transactionState, session.database
+	savedTransaction, savedDatabase := session.transactionState, session.database
+	savedState := session.swapState(sessionState{client: clientState{Settings: session.Clone()}})
 	defer func() {
-		session.sessionState, session.transactionState, session.database = savedState, savedTransaction, savedDatabase
+		session.swapState(savedState)
+		session.transactionState, session.database = savedTransaction, savedDatabase
 	}()
-	session.sessionState, session.transactionState = sessionState{Settings: savedState.Clone()}, transactionState{}
+	session.transactionState = transactionState{}
 	return run()
 }
 
@@ -160,7 +134,7 @@ func (session *Session) Close() {
 
 // startStatement begins a statement. text is what SHOW PROCESSLIST shows.
 func (session *Session) startStatement(text string) {
-	session.statement, session.hasAppliedHints = statementState{}, false
+	session.statement, session.requests.hasAppliedHints = statementState{}, false
 	session.resetWarnings()
 	session.setPrunedReadContext(session.Context()) // KILL replaces the context.
 	session.process.startStatement(text, session.ParserOptions)
@@ -168,10 +142,10 @@ func (session *Session) startStatement(text string) {
 
 // finishStatement ends a statement whose result is err, and returns the error for the client.
 func (session *Session) finishStatement(err error) error {
-	if len(session.reloadedTables) > 0 {
-		err = session.trackReload(session.process.text, err)
+	if len(session.dumps.reloadedTables) > 0 {
+		err = session.dumps.trackReload(session.process.text, err)
 	}
-	session.updateIdempotencyKey(session.process.text, err)
+	session.requests.updateIdempotencyKey(session.process.text, err)
 	session.updateAdmission()
 	session.process.finishStatement()
 	session.objects.releaseUnusedMemory()
@@ -190,16 +164,10 @@ func (session *Session) finishStatement(err error) error {
 	if statement := &session.statement; statement.hasStaleMetadata {
 		statement.isStale, statement.height = true, session.engine.node.Store().Height()
 	}
-	session.warnIfStale()
+	session.replies.warnIfStale()
 	session.affectedRowCount = -1
-	session.updateStatus()
+	session.replies.updateStatus()
 	return clientError
-}
-
-// beginMetadataRead is beginRead for a statement that reads the catalog or the accounts without a transaction.
-func (session *Session) beginMetadataRead() (err error) {
-	session.statement.hasStaleMetadata, err = session.beginRead()
-	return err
 }
 
 // InitDatabase implements wire.Session. As in MySQL, a successful COM_INIT_DB keeps the previous statement's warnings.
@@ -212,36 +180,6 @@ func (session *Session) InitDatabase(name string) error {
 	}
 	return err
 }
-
-// UseDatabase selects the default database.
-func (session *Session) UseDatabase(name string) error {
-	if err := session.beginMetadataRead(); err != nil {
-		return err
-	}
-	switch database := session.engine.node.Store().Snapshot().Catalog().FindDatabase(name); {
-	case strings.EqualFold(name, introspect.Database):
-	case !session.user.CanSee(account.NewScope(name, "")):
-		return session.user.CheckPrivileges(account.Select, account.NewScope(name, ""))
-	case database != nil:
-		name = database.Name
-	case !strings.EqualFold(name, catalog.SystemDatabase):
-		return sqlerror.NewError(sqlerror.CodeUnknownDatabase, "Unknown database '%s'", name)
-	}
-	session.database = name
-	session.process.setDatabase(name)
-	return nil
-}
-
-// Context returns the context of the running statement, which KILL cancels.
-func (session *Session) Context() context.Context { return session.process.ctx }
-
-// checkTablePrivilege returns MySQL's error unless the user has the privileges.
-func (session *Session) checkTablePrivilege(required account.Privileges, database, name string) error {
-	return session.user.CheckPrivileges(required, account.NewScope(database, name))
-}
-
-// CountsFoundRows reports whether unchanged rows count as affected.
-func (session *Session) CountsFoundRows() bool { return session.conn.CountsFoundRows() }
 
 // Writer returns a writer on the transaction of the running statement.
 func (session *Session) Writer() dml.Writer {

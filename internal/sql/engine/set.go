@@ -43,9 +43,8 @@ func (execution *execution) validateAssignments(tree *ast.Set, computed []table.
 	for index, assignment := range tree.Exprs {
 		names[index] = foldVariableName(assignment.Name.Name.String())
 	}
-	trial := &Session{engine: session.engine, conn: new(wire.Conn), userName: session.userName, user: session.user, objects: session.objects.copyVariables(names)}
-	trial.process.ctx, trial.Settings = session.Context(), session.Clone()
-	trial.transactionControl = transactionControl{engine: session.engine, settings: &trial.Settings}
+	trial := newSession(session.engine, new(wire.Conn), session.user)
+	trial.objects, trial.process.ctx, trial.Settings = session.objects.copyVariables(names), session.Context(), session.Clone()
 	trial.isExplicit, trial.request.key = session.isInTransaction(), session.request.key
 	return execution.assignValues(trial, tree, computed)
 }

@@ -22,7 +22,7 @@ import (
 func (execution *execution) executeShow(tree *ast.Show) error {
 	session, kind := execution.session, strings.ToLower(tree.Type)
 	if kind == "warnings" || kind == "errors" {
-		return session.showWarnings(tree, kind == "errors")
+		return session.replies.showWarnings(tree, kind == "errors")
 	}
 	var names, row []string
 	if _, err := execution.runInTransaction(false, func() (err error) {
@@ -53,28 +53,30 @@ func (execution *execution) executeShow(tree *ast.Show) error {
 	}); err != nil {
 		return err
 	} else if row != nil {
-		return session.writeTextRows(names, row)
+		return session.replies.writeTextRows(names, row)
 	}
-	session.endResultSet(execution.foundRowCount)
+	session.replies.endResultSet(execution.foundRowCount)
 	return nil
 }
 
 // showWarnings keeps the warnings for the next SHOW WARNINGS. As in MySQL, it keeps FOUND_ROWS() but not ROW_COUNT().
 // A client whose driver hides the warning count asks after every statement, and sets variable.KeepRowCount.
-func (session *Session) showWarnings(tree *ast.Show, showsOnlyErrors bool) error {
-	foundRowCount := session.foundRowCount
-	defer func() { session.warnings, session.foundRowCount = session.previousWarnings, foundRowCount }()
-	if affectedRowCount := session.affectedRowCount; session.GetFlag(variable.KeepRowCount) {
-		defer func() { session.affectedRowCount = affectedRowCount }()
+func (replies *replyWriter) showWarnings(tree *ast.Show, showsOnlyErrors bool) error {
+	foundRowCount := replies.client.foundRowCount
+	defer func() {
+		replies.client.warnings, replies.client.foundRowCount = replies.client.previousWarnings, foundRowCount
+	}()
+	if affectedRowCount := replies.client.affectedRowCount; replies.client.GetFlag(variable.KeepRowCount) {
+		defer func() { replies.client.affectedRowCount = affectedRowCount }()
 	}
 	var rows [][]string
-	for _, warning := range session.previousWarnings {
+	for _, warning := range replies.client.previousWarnings {
 		if !showsOnlyErrors || warning.level == "Error" {
 			rows = append(rows, []string{warning.level, strconv.Itoa(int(warning.cause.Code)), warning.cause.Message})
 		}
 	}
 	if tree.CountStar {
-		return session.writeRows([]wire.Column{newCountColumn("count")}, [][]string{{strconv.Itoa(len(rows))}})
+		return replies.writeRows([]wire.Column{newCountColumn("count")}, [][]string{{strconv.Itoa(len(rows))}})
 	}
 	if tree.Limit != nil {
 		limit, err := strconv.Atoi(ast.String(tree.Limit.Rowcount))
@@ -83,7 +85,7 @@ func (session *Session) showWarnings(tree *ast.Show, showsOnlyErrors bool) error
 		}
 		rows = rows[:min(max(limit, 0), len(rows))]
 	}
-	return session.writeRows([]wire.Column{newTextColumn("Level"), newCountColumn("Code"), newTextColumn("Message")}, rows)
+	return replies.writeRows([]wire.Column{newTextColumn("Level"), newCountColumn("Code"), newTextColumn("Message")}, rows)
 }
 
 func (execution *execution) describeDefinition(tree *ast.Show) (columnNames, row []string, err error) {

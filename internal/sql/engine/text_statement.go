@@ -15,7 +15,7 @@ var errInvalidTemplate = errors.New("the template has no plan")
 
 // Query implements wire.Session.
 func (session *Session) Query(text string) error {
-	session.idempotency.suspension.detectFallback(text, session.ParserOptions)
+	session.requests.idempotency.suspension.detectFallback(text, session.ParserOptions)
 	for allocatedSize := len(text); ; {
 		session.startStatement(text)
 		remainder, err := session.executeFirstStatement(text)
@@ -65,14 +65,14 @@ func (session *Session) executeFirstStatement(text string) (remainder string, er
 	return remainder, execution.executeStatement(cached)
 }
 
-func (session *Session) newStatementKey(text string) statementKey {
-	return statementKey{database: session.database, text: text, options: session.ParserOptions}
+func (client *clientContext) newStatementKey(text string) statementKey {
+	return statementKey{database: client.database, text: text, options: client.ParserOptions}
 }
 
-func (session *Session) announceRemainder(remainder string) {
+func (client *clientContext) announceRemainder(remainder string) {
 	if remainder == "" {
-		session.conn.Status &^= wire.StatusMoreResults
+		client.conn.Status &^= wire.StatusMoreResults
 	} else {
-		session.conn.Status |= wire.StatusMoreResults
+		client.conn.Status |= wire.StatusMoreResults
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
-	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/txn"
 )
 
@@ -19,19 +18,6 @@ const (
 	// oldestWrittenVersion is the lowest format version under which statements can write.
 	oldestWrittenVersion = 3
 )
-
-// beginRead waits for the party's acknowledged writes, and reloads the user's account.
-func (session *Session) beginRead() (isStale bool, err error) {
-	isStale = session.engine.node.BeginReadWithParker(session.Context(), session.conn.GetParker())
-	user, err := session.engine.accounts.findAccount(session.userName)
-	if err != nil {
-		return isStale, err
-	} else if user == nil || user.IsLocked || user.Generation != session.user.Generation {
-		return isStale, sqlerror.NewError(sqlerror.CodeAccessDenied, "Access denied for user '%s': the account was dropped or locked", session.userName)
-	}
-	session.user = user
-	return isStale, nil
-}
 
 // runStatement calls run in the session's transaction, and undoes its writes if it fails.
 //
@@ -118,7 +104,7 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 	session.statement = statementState{hasSnapshot: true, height: transaction.Height(), isStale: session.hasStaleSnapshot}
 	if !transaction.IsReadOnly() {
 		transaction.BeginStatement()
-		session.reserveRecord()
+		session.requests.reserveRecord()
 		session.beginRecord(isAutocommit)
 	}
 	mark := transaction.Savepoint()
@@ -161,7 +147,7 @@ func (session *Session) commitImplicitly() error {
 // Commit ends the transaction, whether or not it commits.
 func (session *Session) Commit() error {
 	defer session.Rollback()
-	if session.hasWriteStatement || session.idempotency.key != "" {
+	if session.hasWriteStatement || session.requests.idempotency.key != "" {
 		// The account may have been dropped since the last statement, and the key may have committed.
 		isStale, err := session.beginRead()
 		if err != nil {
@@ -176,7 +162,7 @@ func (session *Session) Commit() error {
 // Rollback ends the transaction without committing it.
 func (session *Session) Rollback() {
 	if session.hasWriteStatement {
-		session.idempotency = idempotencyState{}
+		session.requests.idempotency = idempotencyState{}
 	}
 	session.endTransaction()
 }

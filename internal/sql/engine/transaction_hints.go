@@ -40,7 +40,7 @@ func (execution *execution) applyPreparedHints(hints *parse.TransactionHints) er
 
 // applyHints precedes the statement that has hints, and stays in force if that fails. key is unused without hints.HasKey.
 func (session *Session) applyHints(hints *parse.TransactionHints, key table.Value) (err error) {
-	defer func() { session.hasAppliedHints = err == nil }()
+	defer func() { session.requests.hasAppliedHints = err == nil }()
 	if hints.StartsTransaction && !session.isInTransaction() {
 		session.isExplicit, session.holdsWriteLocks = true, false
 	}
@@ -49,39 +49,39 @@ func (session *Session) applyHints(hints *parse.TransactionHints, key table.Valu
 		return nil
 	case hints.NeedsOwnTransaction && isOpen && session.hasWriteStatement:
 		return sqlerror.NewError(sqlerror.CodeTransactionInProgress, "A statement with the hint %s cannot commit the open transaction implicitly; run COMMIT first", parse.HintIdempotencyKey)
-	case !hints.NeedsOwnTransaction && isOpen && key.Kind() == table.KindString && key.Text() == session.idempotency.key:
+	case !hints.NeedsOwnTransaction && isOpen && key.Kind() == table.KindString && key.Text() == session.requests.idempotency.key:
 		return nil // Every statement of a transaction may repeat its key.
 	}
 	if key.Kind() == table.KindString {
-		err = session.setIdempotencyKey(strings.Clone(key.Text()))
+		err = session.requests.setIdempotencyKey(strings.Clone(key.Text()))
 	} else {
 		err = session.setVariable(variable.IdempotencyKey, key) // It refuses the value as SET does.
 	}
-	session.idempotency.endsWithTransaction = true
+	session.requests.idempotency.endsWithTransaction = true
 	return err
 }
 
 // recordUnappliedHints follows the failure of text with cause, before any hints in it were applied. The client may
 // continue as if they were in force. So the transaction starts, and cannot commit writes without a key.
-func (session *Session) recordUnappliedHints(text string, cause error) {
-	hints, _ := parse.ReadTransactionHints(text, session.ParserOptions) // Invalid hints count too.
-	if session.statement.isPrepare || hints.NeedsOwnTransaction {
+func (requests *requestControl) recordUnappliedHints(text string, cause error) {
+	hints, _ := parse.ReadTransactionHints(text, requests.client.ParserOptions) // Invalid hints count too.
+	if requests.client.statement.isPrepare || hints.NeedsOwnTransaction {
 		return
 	}
-	if hints.HasKey && !session.isInTransaction() {
-		session.idempotency = idempotencyState{} // The hint would have replaced an earlier key.
+	if hints.HasKey && !requests.transactions.isInTransaction() {
+		requests.idempotency = idempotencyState{} // The hint would have replaced an earlier key.
 	}
-	session.isExplicit = session.isExplicit || hints.StartsTransaction
-	if hints.HasKey && session.joinTransaction() {
-		session.missingKeyCode = clienterror.Build(cause).Code
+	requests.transactions.isExplicit = requests.transactions.isExplicit || hints.StartsTransaction
+	if hints.HasKey && requests.transactions.joinTransaction() {
+		requests.transactions.missingKeyCode = clienterror.Build(cause).Code
 	}
 }
 
 // checkMissingKey refuses to commit a transaction without the key of a hint whose statement was refused.
-func (session *Session) checkMissingKey() error {
-	if session.missingKeyCode == 0 || session.idempotency.key != "" {
+func (requests *requestControl) checkMissingKey() error {
+	if requests.transactions.missingKeyCode == 0 || requests.idempotency.key != "" {
 		return nil
 	}
 	return sqlerror.NewError(sqlerror.CodeTransactionInProgress, "The transaction has no idempotency key, because the statement with the hint %s failed with error %d before it was applied. "+
-		"Nothing was written; run the transaction again", parse.HintIdempotencyKey, session.missingKeyCode)
+		"Nothing was written; run the transaction again", parse.HintIdempotencyKey, requests.transactions.missingKeyCode)
 }

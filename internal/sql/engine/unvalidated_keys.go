@@ -16,22 +16,22 @@ import (
 )
 
 // recordUnvalidatedTables notes the tables whose foreign keys the next SET foreign_key_checks = 1 validates.
-func (session *Session) recordUnvalidatedTables(planned *ddl.Plan) {
-	if !session.PostponesForeignKeys {
+func (dumps *dumpLoader) recordUnvalidatedTables(planned *ddl.Plan) {
+	if !dumps.session.PostponesForeignKeys {
 		return
 	}
-	session.pruneUnvalidatedTables()
-	for _, name := range planned.ListUnvalidatedTables(session.engine.node.Store().Snapshot().Catalog()) {
-		if !slices.Contains(session.unvalidatedTables, name) {
-			session.unvalidatedTables = append(session.unvalidatedTables, name)
-			session.addWarning("Note", sqlerror.NewError(sqlerror.CodeUnknown, "The foreign keys of table %s are validated when foreign_key_checks is set to 1", name))
+	dumps.pruneUnvalidatedTables()
+	for _, name := range planned.ListUnvalidatedTables(dumps.session.engine.node.Store().Snapshot().Catalog()) {
+		if !slices.Contains(dumps.unvalidatedTables, name) {
+			dumps.unvalidatedTables = append(dumps.unvalidatedTables, name)
+			dumps.session.addWarning("Note", sqlerror.NewError(sqlerror.CodeUnknown, "The foreign keys of table %s are validated when foreign_key_checks is set to 1", name))
 		}
 	}
 }
 
-func (session *Session) pruneUnvalidatedTables() {
-	objects := session.engine.node.Store().Snapshot().Catalog()
-	session.unvalidatedTables = slices.DeleteFunc(session.unvalidatedTables, func(name ddl.Name) bool {
+func (dumps *dumpLoader) pruneUnvalidatedTables() {
+	objects := dumps.session.engine.node.Store().Snapshot().Catalog()
+	dumps.unvalidatedTables = slices.DeleteFunc(dumps.unvalidatedTables, func(name ddl.Name) bool {
 		schema := objects.FindSchema(name.Database, name.Table)
 		return schema == nil || !schema.HasUnvalidatedForeignKey()
 	})
@@ -42,45 +42,45 @@ func assignsForeignKeyChecks(assignment *ast.SetVarExpr) bool {
 }
 
 // validateForeignKeys follows a SET statement, and acts if that has set foreign_key_checks to 1.
-func (session *Session) validateForeignKeys(tree *ast.Set) error {
-	if len(session.unvalidatedTables) == 0 || session.PostponesForeignKeys || !slices.ContainsFunc(tree.Exprs, assignsForeignKeyChecks) {
+func (dumps *dumpLoader) validateForeignKeys(tree *ast.Set) error {
+	if len(dumps.unvalidatedTables) == 0 || dumps.session.PostponesForeignKeys || !slices.ContainsFunc(tree.Exprs, assignsForeignKeyChecks) {
 		return nil
 	}
-	session.pruneUnvalidatedTables()
+	dumps.pruneUnvalidatedTables()
 	// A job would not see the rows of the open transaction, and its schema change would abort that transaction.
-	if session.isExplicit || session.hasWriteStatement {
-		for _, name := range session.unvalidatedTables {
-			session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeTransactionInProgress,
+	if dumps.session.isExplicit || dumps.session.hasWriteStatement {
+		for _, name := range dumps.unvalidatedTables {
+			dumps.session.addWarning("Warning", sqlerror.NewError(sqlerror.CodeTransactionInProgress,
 				"The foreign keys of table %s are not validated until the transaction ends", name))
 		}
 		return nil
 	}
-	return session.runValidationJobs()
+	return dumps.runValidationJobs()
 }
 
 // resumeValidation validates the keys that SET foreign_key_checks = 1 skipped, once the transaction has ended.
 // A failure is a warning, because an error would tell the client that its transaction did not commit.
-func (session *Session) resumeValidation() {
-	if len(session.unvalidatedTables) == 0 || session.PostponesForeignKeys || session.transaction != nil {
+func (dumps *dumpLoader) resumeValidation() {
+	if len(dumps.unvalidatedTables) == 0 || dumps.session.PostponesForeignKeys || dumps.session.transaction != nil {
 		return
 	}
-	session.pruneUnvalidatedTables()
-	if err := session.runValidationJobs(); err != nil {
-		session.addWarning("Warning", clienterror.Build(err))
+	dumps.pruneUnvalidatedTables()
+	if err := dumps.runValidationJobs(); err != nil {
+		dumps.session.addWarning("Warning", clienterror.Build(err))
 	}
 }
 
-func (session *Session) runValidationJobs() error {
+func (dumps *dumpLoader) runValidationJobs() error {
 	var code sqlerror.Code
 	var failures []string
-	for _, name := range session.unvalidatedTables {
+	for _, name := range dumps.unvalidatedTables {
 		text := fmt.Sprintf("ALTER TABLE %s ENABLE KEYS", name)
-		if err := session.executeInternalDDL(text); err != nil {
+		if err := dumps.executeInternalDDL(text); err != nil {
 			cause := clienterror.Build(err)
 			code, failures = cmp.Or(code, cause.Code), append(failures, text+" failed: "+cause.Message)
 		}
 	}
-	session.unvalidatedTables = nil
+	dumps.unvalidatedTables = nil
 	if len(failures) > 0 {
 		return sqlerror.NewError(code, "foreign_key_checks is 1, but foreign keys remain unvalidated: %s", strings.Join(failures, "; "))
 	}
@@ -88,10 +88,10 @@ func (session *Session) runValidationJobs() error {
 }
 
 // executeInternalDDL commits a schema statement without the client's transaction, idempotency key or last receipt.
-func (session *Session) executeInternalDDL(text string) error {
+func (dumps *dumpLoader) executeInternalDDL(text string) error {
 	statement, err := parse.Parse(text, parse.Options{})
 	if err != nil {
 		return err
 	}
-	return session.runIsolated(func() error { return session.executeDDL(statement) })
+	return dumps.session.runIsolated(func() error { return dumps.session.executeDDL(statement) })
 }

@@ -22,28 +22,28 @@ type userVariable struct {
 func foldVariableName(name string) string { return strings.ToLower(strings.Trim(name, "`'\"")) }
 
 // SetUserVariable implements dml.Session.
-func (session *Session) SetUserVariable(name string, value table.Value, valueType *scalar.Type) error {
-	return session.storeVariable(name, value, valueType, plan.Public)
+func (client *clientContext) SetUserVariable(name string, value table.Value, valueType *scalar.Type) error {
+	return client.storeVariable(name, value, valueType, plan.Public)
 }
 
 // assignResult stores the value of the column of query at position.
-func (session *Session) assignResult(name string, value table.Value, query *plan.Query, position int) error {
-	return session.storeVariable(name, value, &query.Columns[position].Value.Type, getResultSecrecy(query, position))
+func (client *clientContext) assignResult(name string, value table.Value, query *plan.Query, position int) error {
+	return client.storeVariable(name, value, &query.Columns[position].Value.Type, getResultSecrecy(query, position))
 }
 
 // storeVariable converts value to a number or a string, as MySQL does.
-func (session *Session) storeVariable(name string, value table.Value, valueType *scalar.Type, secrecy plan.Secrecy) error {
+func (client *clientContext) storeVariable(name string, value table.Value, valueType *scalar.Type, secrecy plan.Secrecy) error {
 	stored := userVariable{value, scalar.Parameter{Value: value}.GetType(), secrecy}
 	if isString := valueType.IsCharacterString() || valueType.IsBinaryString() || len(valueType.Members) > 0; isString {
 		stored.valueType = scalar.NewStringType(table.LongBlobLength, valueType.Collation)
 	} else if !value.IsNull() && !value.IsExactNumber() && !value.IsFloat() {
-		stored.valueType = scalar.NewStringType(table.LongBlobLength, session.Collation)
+		stored.valueType = scalar.NewStringType(table.LongBlobLength, client.Collation)
 	}
 	if !value.IsNull() && stored.valueType.ValueKind() == table.KindString {
-		ctx := scalar.Context{Statement: &scalar.Statement{Zone: session.TimeZone}}
+		ctx := scalar.Context{Statement: &scalar.Statement{Zone: client.TimeZone}}
 		stored.value = table.NewBytes(valueType.AppendText(&ctx, nil, value))
 	}
-	return session.objects.setVariable(foldVariableName(name), stored)
+	return client.objects.setVariable(foldVariableName(name), stored)
 }
 
 // bindVariable returns nil unless name is a user or system variable.

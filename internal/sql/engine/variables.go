@@ -11,7 +11,7 @@ func (session *Session) getVariable(definition *variable.Definition, isGlobal bo
 	switch name := definition.Name; {
 	case isGlobal:
 	case name == variable.IdempotencyKey:
-		return table.NewString(session.idempotency.key)
+		return table.NewString(session.requests.idempotency.key)
 	case name == variable.LastInsertID || name == variable.Identity:
 		return table.NewUint(session.lastInsertID)
 	case name == variable.WarningCount:
@@ -43,7 +43,7 @@ func (session *Session) setVariable(name string, value table.Value) error {
 		if err != nil {
 			converted = table.Value{} // A failed SET must not leave the previous key in force.
 		}
-		setErr := session.setIdempotencyKey(converted.Text())
+		setErr := session.requests.setIdempotencyKey(converted.Text())
 		return cmp.Or(err, setErr)
 	case err != nil:
 	case definition.Name == variable.Autocommit && converted.Int() == 1 && !session.IsAutocommit:

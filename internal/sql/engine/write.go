@@ -9,7 +9,7 @@ import (
 
 // dispatchWrite runs a client's write statement in one transaction or in several.
 func (execution *execution) dispatchWrite(cached *statement) (dml.Result, error) {
-	if err := execution.session.checkFailedReload(execution.session.process.text); err != nil {
+	if err := execution.session.dumps.checkFailedReload(execution.session.process.text); err != nil {
 		return dml.Result{}, err
 	} else if cached.parsed.Batch == nil && !execution.isOversizedDumpInsert() {
 		return execution.executeWrite(cached)
