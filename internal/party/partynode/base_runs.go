@@ -74,9 +74,7 @@ func (partyNode *Node) RepeatBaseRunStep(ctx context.Context, action string, ste
 func (partyNode *Node) maintainBaseRuns(ctx context.Context) error {
 	runs := partyNode.State.BaseRuns()
 	if partyNode.runtime.Self.Role != proof.RoleVerifier {
-		return partyNode.RepeatBaseRunStep(ctx, "adopt base runs", func(ctx context.Context) (bool, error) {
-			return false, errors.Join(runs.Adopt(ctx), partyNode.Hashes.DiscardArchived(runs.GetLastHeight()))
-		})
+		return partyNode.adoptBaseRuns(ctx)
 	}
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -84,6 +82,21 @@ func (partyNode *Node) maintainBaseRuns(ctx context.Context) error {
 	return partyNode.RepeatBaseRunStep(ctx, "build a base run", func(ctx context.Context) (bool, error) {
 		isBuilt, err := runs.BuildNext(ctx, partyNode.Hashes.ListTransactions)
 		return isBuilt, errors.Join(err, partyNode.Hashes.DiscardArchived(runs.GetLastHeight()))
+	})
+}
+
+// adoptBaseRuns lets the party's verifier trail the quorum for a while before it counts that as a failure.
+func (partyNode *Node) adoptBaseRuns(ctx context.Context) error {
+	const maxVerifierLag = time.Minute
+	runs, currentTime := partyNode.State.BaseRuns(), time.Now()
+	return partyNode.RepeatBaseRunStep(ctx, "adopt base runs", func(ctx context.Context) (bool, error) {
+		err := runs.Adopt(ctx)
+		if !errors.Is(err, state.ErrRunNotBuilt) {
+			currentTime = time.Now()
+		} else if time.Since(currentTime) < maxVerifierLag {
+			err = nil
+		}
+		return false, errors.Join(err, partyNode.Hashes.DiscardArchived(runs.GetLastHeight()))
 	})
 }
 

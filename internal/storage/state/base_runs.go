@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,8 @@ import (
 	"github.com/vinterhall/vinterdb/proof/keyrun"
 )
 
-// ErrRunNotBuilt is wrapped by the error about a base run that the store lacks.
-var ErrRunNotBuilt = errors.New("this node has not built the base run")
+// ErrRunNotBuilt is wrapped by the error about a base run that is in effect, but not at hand.
+var ErrRunNotBuilt = errors.New("the party's verifier has not built the base run")
 
 // BaseRuns is the base runs of a Store. It is safe for concurrent use. Its methods must have returned before the store closes.
 type BaseRuns struct {
@@ -202,7 +203,7 @@ func (runs *BaseRuns) ListBuilt() []keyrun.BaseRun {
 func (runs *BaseRuns) install(ctx context.Context, added ...*baserun.Run) error {
 	store := runs.store
 	if err := store.lsm.LoadBaseFilters(ctx, listBaseIndexes(added...)); err != nil {
-		return runs.failIfCorrupt(err)
+		return err
 	}
 	runs.changeMutex.Lock()
 	defer runs.changeMutex.Unlock()
@@ -236,7 +237,8 @@ func (runs *BaseRuns) install(ctx context.Context, added ...*baserun.Run) error 
 	})
 }
 
-// Adopt switches to the runs in effect, as far as the archive has them and their heights are durable. Calls must not overlap.
+// Adopt switches to the runs in effect, as far as their heights are durable and the archive has them. If it lacks one, the error
+// wraps ErrRunNotBuilt. Calls must not overlap.
 func (runs *BaseRuns) Adopt(ctx context.Context) error {
 	store := runs.store
 	if store.boundaries.role != AdoptsBaseRuns {
@@ -248,6 +250,7 @@ func (runs *BaseRuns) Adopt(ctx context.Context) error {
 	}
 	active := runs.ListActive()
 	var added []*baserun.Run
+	var missingErr error
 	for _, descriptor := range effective {
 		if slices.ContainsFunc(active, func(run keyrun.BaseRun) bool { return run.Contains(descriptor.Span) }) {
 			continue
@@ -259,14 +262,14 @@ func (runs *BaseRuns) Adopt(ctx context.Context) error {
 			added = append(added, run)
 		} else if !errors.Is(err, archive.ErrObjectMissing) {
 			return err
-		} else if descriptor.LastBase >= keyrun.CountBases(active) {
+		} else if missingErr = fmt.Errorf("%w %s, or stores it in another archive", ErrRunNotBuilt, descriptor.Span); descriptor.LastBase >= keyrun.CountBases(active) {
 			break
 		}
 	}
 	if len(added) > 0 && max(added[len(added)-1].LastBase+1, keyrun.CountBases(active)) > store.boundaries.firstSeparateBase {
-		return runs.install(ctx, added...)
+		return cmp.Or(runs.install(ctx, added...), missingErr)
 	}
-	return nil
+	return missingErr
 }
 
 // Open returns a run of ListBuilt. The run stays readable while it is reachable.

@@ -62,8 +62,9 @@ func (filtering Filtering) isOneUniqueKey(lower, upper []byte) bool {
 	return err == nil && len(remainder) == 0
 }
 
-func selectBlock(filter []byte, hash uint64) *[filterBlockBytes]byte {
-	return (*[filterBlockBytes]byte)(filter[(hash>>32)*uint64(len(filter)/filterBlockBytes)>>32*filterBlockBytes:])
+// selectBlock returns a slice, because the nil check of an array pointer would load the block.
+func selectBlock(filter []byte, hash uint64) []byte {
+	return filter[(hash>>32)*uint64(len(filter)/filterBlockBytes)>>32*filterBlockBytes:][:filterBlockBytes]
 }
 
 // buildFilter reuses buffer.
@@ -80,7 +81,8 @@ func buildFilter(buffer []byte, hashes []uint64, bitsPerKey int) []byte {
 	return filter
 }
 
-func excludesHash(block *[filterBlockBytes]byte, hash uint64) bool {
+func excludesHash(block []byte, hash uint64) bool {
+	_ = block[filterBlockBytes-1]
 	for range filterProbeCount {
 		if hash *= probeMultiplier; block[hash>>58]&(1<<(hash>>55&7)) == 0 {
 			return true
@@ -164,19 +166,21 @@ func (pack *filterPack) load(ctx context.Context) error {
 	return pack.openFile()
 }
 
-// recordMiss counts a read that the pack might have saved. After a failed load the count starts again.
+// recordMiss counts a read that the pack might have saved. After a failed load, and on a full disk, the count starts again.
 func (pack *filterPack) recordMiss() {
 	if storage := pack.run.storage; pack.loaded.Load() == nil && pack.missCount.Add(1) == missesBeforeLoad {
 		storage.startBackgroundWork(func() {
 			storage.loadSlots <- struct{}{}
 			defer func() { <-storage.loadSlots }()
-			_ = pack.load(storage.lifetime) // Lookups read the pages instead.
+			if storage.Archive.GetUrgency() < 1 {
+				_ = pack.load(storage.lifetime) // Lookups read the pages instead.
+			}
 			pack.missCount.Store(0)
 		})
 	}
 }
 
-// LoadFilters makes all filters of the index local.
+// LoadFilters makes all filters of the index local. It waits out outages of the archive.
 func (index *Index) LoadFilters(ctx context.Context) error {
 	loads, ctx := errgroup.WithContext(ctx)
 	for _, section := range index.sections {
@@ -188,7 +192,7 @@ func (index *Index) LoadFilters(ctx context.Context) error {
 			run.storage.loadSlots <- struct{}{}
 			loads.Go(func() error {
 				defer func() { <-run.storage.loadSlots }()
-				return run.packs[ordinal].load(ctx)
+				return retryDuringOutage(ctx, func() error { return run.packs[ordinal].load(ctx) })
 			})
 		}
 	}

@@ -89,7 +89,7 @@ func (section *Section) hasVersionFrom(page int, minVersion uint64) bool {
 // ExcludesKey is true only if no section has an entry for key, which is whole or a unique prefix, as filtering says. It performs no I/O.
 func (index *Index) ExcludesKey(key []byte, filtering Filtering) bool {
 	type probe struct {
-		block  *[filterBlockBytes]byte
+		block  []byte
 		region *offheap.Region
 	}
 	// The blocks are tested afterwards, so that their CPU cache misses overlap.
@@ -106,7 +106,7 @@ func (index *Index) ExcludesKey(key []byte, filtering Filtering) bool {
 			return false
 		}
 		probes = append(probes, probe{selectBlock(filter, hash), region})
-		cpucache.PrefetchValue(&probes[len(probes)-1].block[0])
+		cpucache.PrefetchBytes(probes[len(probes)-1].block[:1])
 	}
 	for _, probe := range probes {
 		isExcluded := excludesHash(probe.block, hash)

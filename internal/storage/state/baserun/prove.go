@@ -81,8 +81,9 @@ func (section *Section) proveRange(lower, upper []byte, remainingBytes *int) (pr
 	end := proven.FirstBlock
 	var entries keyrun.LeafReader
 	for reachesUpper := false; !reachesUpper && end < section.LeafCount; end++ {
-		if end%leavesPerPage == 0 {
-			if leaves, err = section.readLeaves(int(end / leavesPerPage)); err != nil {
+		if page := int(end / leavesPerPage); page > firstPage && end%leavesPerPage == 0 {
+			section.prefetchPages(page, page+min(page-firstPage, maxReadAheadPages))
+			if leaves, err = section.readLeaves(page); err != nil {
 				return proven, err
 			}
 		}

@@ -23,8 +23,10 @@ const maxGapSearches, gapsPerSearch = 8, 32
 type baseSpace struct {
 	index *baserun.Index
 	// gaps last as long as the runs, because finding one reads the archive.
-	gaps    *gapCache
-	readers sync.Pool
+	gaps *gapCache
+	// skipsGaps is set for a space with random keys, whose lookups go to the filters at once.
+	skipsGaps bool
+	readers   sync.Pool
 }
 
 // getBaseSpace returns nil if the space has no base runs.
@@ -59,8 +61,8 @@ func (db *DB) SetBase(ctx context.Context, indexes map[Space]*baserun.Index) {
 	var searches errgroup.Group
 	searches.SetLimit(maxGapSearches)
 	for space, index := range indexes {
-		base := &baseSpace{index: index, gaps: newGapCache()}
-		if spaces[space] = base; db.hasRandomKeys(space) {
+		base := &baseSpace{index: index, gaps: newGapCache(), skipsGaps: db.hasRandomKeys(space)}
+		if spaces[space] = base; base.skipsGaps {
 			continue
 		}
 		for ends := range slices.Chunk(db.listGapEnds(space), gapsPerSearch) {
@@ -128,8 +130,11 @@ func (base *baseSpace) isKnownEmpty(lower, upper []byte) bool {
 func (base *baseSpace) isKnownAbsent(key []byte, valueCount int) bool {
 	if base == nil || base.index.IsAfterLastKey(key) {
 		return true
-	} else if known, found := base.gaps.getGap(key); found && (valueCount == 0 || !bytes.HasPrefix(known.upper, key)) {
-		return true
+	}
+	if !base.skipsGaps {
+		if known, found := base.gaps.getGap(key); found && (valueCount == 0 || !bytes.HasPrefix(known.upper, key)) {
+			return true
+		}
 	}
 	return base.index.ExcludesKey(key, baserun.FilterValues(valueCount))
 }
