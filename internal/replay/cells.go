@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/confidential"
@@ -16,9 +15,9 @@ type cellChecker struct {
 	attachments []proof.Attachment
 	// isAttached marks the attachments that a cell has named. It is empty until the first one.
 	isAttached []bool
-	// oldSet and newSet are the sets that were read last, or have the ID 0. hasCurrentKeys belongs to newSet.
-	oldSet, newSet catalog.ReaderSet
-	hasCurrentKeys bool
+	// currentSet, unless 0, is the last set whose keys the transaction has found current.
+	currentSet proof.Position
+	cache      readerCache
 
 	readers []policy.Reader
 	encoded []byte
@@ -26,7 +25,7 @@ type cellChecker struct {
 
 func (checker *cellChecker) beginTransaction(transaction *proof.Transaction) {
 	checker.attachments, checker.isAttached = transaction.Attachments, checker.isAttached[:0]
-	checker.oldSet.ID, checker.newSet.ID = 0, 0
+	checker.currentSet = 0
 }
 
 // cellWrite describes the cell of one rule before and after a write.
@@ -80,7 +79,7 @@ func (executor *executor) checkConfidentialChange(change *rowChange) error {
 	for index := range change.schema.Policy.ConfidentialRules {
 		rule := &change.schema.Policy.ConfidentialRules[index]
 		write, err := decodeCells(change, rule, replacedRow)
-		if err == nil && !rule.IsPublic {
+		if err == nil && !rule.IsPublic && !executor.isPredicting { // The origin has just chosen the set.
 			err = executor.checkReaders(change, rule, &write)
 		}
 		if err != nil {
@@ -166,12 +165,10 @@ func (executor *executor) checkReaders(change *rowChange, rule *table.Confidenti
 	checker := &executor.cells
 	var oldMembers []confidential.SetMember
 	if !write.oldValue.IsNull() {
-		if id := proof.Position(write.oldCell.ReaderSet); checker.oldSet.ID != id {
-			if err := checker.oldSet.Load(executor.getData, id); err != nil {
-				return err
-			}
-		}
-		if oldMembers = checker.oldSet.Members; checker.oldSet.FindMember(executor.party.ID) == nil {
+		oldSet, err := executor.getReaderSet(proof.Position(write.oldCell.ReaderSet))
+		if err != nil {
+			return err
+		} else if oldMembers = oldSet.Members; oldSet.FindMember(executor.party.ID) == nil {
 			return newPolicyAbort(change.schema, change.key, DetailNotReader)
 		}
 	}
@@ -194,26 +191,21 @@ func hasExactlyReaders(members []confidential.SetMember, readers []policy.Reader
 }
 
 func (executor *executor) checkReaderSet(change *rowChange, id proof.Position, readers []policy.Reader) error {
-	checker := &executor.cells
-	set := &checker.newSet
-	if set.ID != id || id == 0 {
-		checker.hasCurrentKeys = false
-		if err := set.Load(executor.getData, id); err != nil {
-			return err
-		}
-	}
-	if set.Creator != executor.party.ID {
+	set, err := executor.getReaderSet(id)
+	if err != nil {
+		return err
+	} else if set.Creator != executor.party.ID {
 		return newPolicyAbort(change.schema, change.key, DetailReaderSet)
 	} else if !hasExactlyReaders(set.Members, readers) {
 		return newPolicyAbort(change.schema, change.key, DetailReaders)
 	}
-	for index := 0; index < len(set.Members) && !checker.hasCurrentKeys; index++ {
-		if newest, err := catalog.ReadNewestReaderKey(executor.getData, set.Members[index].Party); err != nil {
+	for index := 0; index < len(set.Members) && executor.cells.currentSet != id; index++ {
+		if newest, err := executor.getNewestReaderKey(set.Members[index].Party); err != nil {
 			return err
 		} else if !newest.IsCurrent(set.Members[index].KeyNumber, executor.header.Timestamp) {
 			return newAbort(proof.OutcomeConflict, DetailReaderKey).withRow(change.schema.ID, change.key)
 		}
 	}
-	checker.hasCurrentKeys = true
+	executor.cells.currentSet = id
 	return nil
 }

@@ -28,6 +28,7 @@ func (run *commandRun) publishReaderKey(command txbody.PublishReaderKey) error {
 	case command.KeyNumber != newest.Number+1 || !newest.AllowsSuccessor(run.header.Timestamp):
 		return newAbort(proof.OutcomeInvalidValue, DetailReaderKey)
 	}
+	delete(run.cells.cache.newestKeys, run.party.ID)
 	return run.stageSystemRows(
 		catalog.ReaderKey{PublicKey: command.PublicKey, EncryptedPrivateKey: command.EncryptedPrivateKey}.EncodeRow(run.party.ID, command.KeyNumber),
 		catalog.NewestReaderKey{Number: command.KeyNumber, Time: run.header.Timestamp}.EncodeRow(run.party.ID))
