@@ -1,39 +1,38 @@
 package sqlclient
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/vinterhall/vinterdb/internal/base/sqllexer"
+)
 
 // Splitter divides SQL text into statements at the semicolons outside quotes and comments.
 // It removes line comments and keeps block comments, which may be executable.
 type Splitter struct {
 	pending strings.Builder
-	// closing ends the open quotation or block comment; it is empty outside of them.
-	closing string
+	// opening started the quotation or block comment that the last line left open, and is otherwise empty.
+	opening string
 }
 
 // AddLine takes one line, including its line ending, and returns the statements that it completes.
 func (s *Splitter) AddLine(line string) []string {
 	var statements []string
-	for len(line) > 0 {
-		size := 1
-		switch {
-		case s.closing != "" && strings.HasPrefix(line, s.closing):
-			size, s.closing = len(s.closing), ""
-		case (s.closing == "'" || s.closing == `"`) && line[0] == '\\':
-			size = min(2, len(line))
-		case s.closing != "":
-		case line[0] == '\'' || line[0] == '"' || line[0] == '`':
-			s.closing = line[:1]
-		case strings.HasPrefix(line, "/*"):
-			size, s.closing = 2, "*/"
-		case line[0] == '#' || strings.HasPrefix(line, "--") && (len(line) == 2 || line[2] <= ' '):
-			line = "\n"
-		case line[0] == ';':
+	// The lexer continues the open lexeme from a copy of its opening, which pending has already.
+	text, copiedLength := s.opening+line, len(s.opening)
+	for ; text != ""; copiedLength = 0 {
+		lexeme := sqllexer.ReadLexeme(text, false)
+		switch s.opening = ""; {
+		case text[0] == ';':
 			statements = append(statements, s.Flush()...)
-			line = line[1:]
-			continue
+		case lexeme.Kind != sqllexer.LineComment:
+			s.pending.WriteString(text[copiedLength:lexeme.Length])
 		}
-		s.pending.WriteString(line[:size])
-		line = line[size:]
+		if lexeme.IsUnterminated && lexeme.Kind == sqllexer.BlockComment {
+			s.opening = "/*"
+		} else if lexeme.IsUnterminated {
+			s.opening = text[:1]
+		}
+		text = text[lexeme.Length:]
 	}
 	return statements
 }
@@ -47,7 +46,7 @@ func (s *Splitter) IsPending() bool {
 func (s *Splitter) Flush() []string {
 	statement := strings.TrimSpace(s.pending.String())
 	s.pending.Reset()
-	s.closing = ""
+	s.opening = ""
 	if statement == "" {
 		return nil
 	}

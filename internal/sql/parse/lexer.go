@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/vinterhall/vinterdb/internal/base/sqllexer"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
@@ -45,38 +46,22 @@ type lexer struct {
 	transactionHintCount int
 }
 
-// IsWordCharacter reports whether character can be part of a keyword, an unquoted identifier or a number.
-func IsWordCharacter(character byte) bool { return wordCharacters[character] }
-
-var wordCharacters = func() (isWordCharacter [256]bool) {
-	for character := range isWordCharacter {
-		isWordCharacter[character] = character|0x20 >= 'a' && character|0x20 <= 'z' || character >= '0' && character <= '9' ||
-			character == '_' || character == '$' || character >= 0x80
-	}
-	return isWordCharacter
-}()
-
 func (lexer *lexer) readToken() token {
 	for lexer.offset < len(lexer.text) {
 		rest := lexer.text[lexer.offset:]
-		switch first := rest[0]; {
-		case first == ' ' || first >= '\t' && first <= '\r':
-			lexer.offset++
-		case IsWordCharacter(first):
-			size := 1
-			for size < len(rest) && IsWordCharacter(rest[size]) {
-				size++
-			}
-			return lexer.takeToken(tokenWord, size)
-		case first == '`' || first == '"' && lexer.ansiQuotes:
-			return lexer.readQuoted(tokenQuotedIdentifier)
-		case first == '\'' || first == '"':
-			return lexer.readQuoted(tokenString)
-		case first == '#' || strings.HasPrefix(rest, "--") && (len(rest) == 2 || rest[2] <= ' '):
-			line, _, _ := strings.Cut(rest, "\n")
-			lexer.offset += len(line)
-		case strings.HasPrefix(rest, "/*"):
-			lexer.skipComment(rest)
+		lexeme := sqllexer.ReadLexeme(rest, lexer.ansiQuotes)
+		lexer.hasUnterminatedText = lexer.hasUnterminatedText || lexeme.IsUnterminated
+		switch {
+		case lexeme.Kind == sqllexer.Word:
+			return lexer.takeToken(tokenWord, lexeme.Length)
+		case lexeme.Kind == sqllexer.String:
+			return lexer.takeToken(tokenString, lexeme.Length)
+		case lexeme.Kind == sqllexer.QuotedIdentifier:
+			return lexer.takeToken(tokenQuotedIdentifier, lexeme.Length)
+		case lexeme.Kind == sqllexer.BlockComment && !lexeme.IsUnterminated:
+			lexer.skipComment(rest[:lexeme.Length])
+		case lexeme.Kind != sqllexer.Symbol:
+			lexer.offset += lexeme.Length
 		case lexer.isInsideExecutable && strings.HasPrefix(rest, "*/"):
 			lexer.isInsideExecutable = false
 			lexer.offset += len("*/")
@@ -92,30 +77,9 @@ func (lexer *lexer) takeToken(kind tokenKind, size int) token {
 	return token{kind: kind, text: lexer.text[lexer.offset-size : lexer.offset], offset: lexer.offset - size}
 }
 
-func (lexer *lexer) readQuoted(kind tokenKind) token {
-	rest := lexer.text[lexer.offset:]
-	for index := 1; index < len(rest); index++ {
-		switch {
-		case rest[index] == '\\' && kind == tokenString:
-			index++
-		case rest[index] != rest[0]:
-		case index+1 < len(rest) && rest[index+1] == rest[0]:
-			index++
-		default:
-			return lexer.takeToken(kind, index+1)
-		}
-	}
-	lexer.hasUnterminatedText = true
-	return lexer.takeToken(kind, len(rest))
-}
-
-func (lexer *lexer) skipComment(rest string) {
-	body, _, isTerminated := strings.Cut(rest[len("/*"):], "*/")
-	if !isTerminated {
-		lexer.offset, lexer.hasUnterminatedText = len(lexer.text), true
-		return
-	}
-	size := len("/*") + len(body) + len("*/")
+// skipComment enters comment instead if it is executable.
+func (lexer *lexer) skipComment(comment string) {
+	body, size := comment[len("/*"):len(comment)-len("*/")], len(comment)
 	code, isConditional := strings.CutPrefix(body, "!")
 	if !isConditional {
 		if IsTransactionHint(body) {
@@ -208,25 +172,17 @@ func (cursor *cursor) readName() string {
 	return unquote(cursor.advance())
 }
 
-var stringEscapes = map[byte]string{'0': "\x00", 'b': "\b", 'n': "\n", 'r': "\r", 't': "\t", 'Z': "\x1a", '%': `\%`, '_': `\_`}
-
+// unquote copies the value of a quoted token, so that it does not keep the statement's text in memory.
 func unquote(token token) string {
-	if token.kind == tokenWord {
+	switch token.kind {
+	case tokenWord:
 		return token.text
+	case tokenString:
+		return strings.Clone(sqllexer.Unquote(token.text, sqllexer.String))
+	case tokenQuotedIdentifier:
+		return strings.Clone(sqllexer.Unquote(token.text, sqllexer.QuotedIdentifier))
 	}
-	var value strings.Builder
-	for index := 1; index < len(token.text)-1; index++ {
-		isEscape := token.text[index] == '\\' && token.kind == tokenString
-		if isEscape || token.text[index] == token.text[0] {
-			index++
-		}
-		if replacement, isSpecial := stringEscapes[token.text[index]]; isEscape && isSpecial {
-			value.WriteString(replacement)
-		} else {
-			value.WriteByte(token.text[index])
-		}
-	}
-	return value.String()
+	return ""
 }
 
 var stringQuoter = strings.NewReplacer(`\`, `\\`, `'`, `''`, "\x00", `\0`, "\n", `\n`, "\r", `\r`)

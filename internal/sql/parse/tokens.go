@@ -12,3 +12,11 @@ func SplitTokens(text string, options Options) iter.Seq[string] {
 		}
 	}
 }
+
+// CountTokens returns the number of tokens in the first statement of text.
+func CountTokens(text string, options Options) (count int) {
+	for cursor := newCursor(text, options); !cursor.isAtEnd() && cursor.current.text != ";"; cursor.advance() {
+		count++
+	}
+	return count
+}

@@ -113,7 +113,7 @@ func (hints *TransactionHints) readKey(comment *lexer) (isValid bool) {
 	hints.HasKey, hints.HasPlaceholder, hints.keyStart, hints.keyEnd = true, argument.text == "?", argument.offset, argument.getEnd()
 	isValid = opening.text == "(" && (hints.HasPlaceholder || argument.kind == tokenString) && closing.text == ")"
 	if isValid && !hints.HasPlaceholder {
-		hints.Key, _ = ReadQuoted(argument.text)
+		hints.Key = unquote(argument)
 	}
 	return isValid
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"strings"
 
+	"github.com/vinterhall/vinterdb/internal/base/sqllexer"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -13,57 +14,59 @@ const whitespace = " \t\r\n"
 
 func isDigit(character byte) bool { return character >= '0' && character <= '9' }
 
-// trimBlanks removes leading white space and complete comments, except for those that MySQL executes.
-func trimBlanks(text string) string {
-	for {
-		if text == "" || text[0] > ' ' && text[0] != '/' && text[0] != '#' && text[0] != '-' {
-			return text
-		}
-		text = strings.TrimLeft(text, whitespace)
-		suffix, isComment := "", false
-		if strings.HasPrefix(text, "/*") && !strings.HasPrefix(text, "/*!") {
-			_, suffix, isComment = strings.Cut(text[len("/*"):], "*/")
-		} else if strings.HasPrefix(text, "#") || strings.HasPrefix(text, "-- ") {
-			_, suffix, isComment = strings.Cut(text, "\n")
-		}
-		if !isComment {
-			return text
-		}
-		text = suffix
+// isPlainBlank reports whether lexeme, the start of text, is white space or a comment that a template may omit. The set must not
+// change, because the fingerprint of a request, which another release may compare, depends on whether it has a template.
+func isPlainBlank(text string, lexeme sqllexer.Lexeme) bool {
+	switch lexeme.Kind {
+	case sqllexer.Space:
+		return text[0] != '\v' && text[0] != '\f'
+	case sqllexer.LineComment:
+		return text[0] == '#' || strings.HasPrefix(text, "-- ")
 	}
+	return lexeme.Kind == sqllexer.BlockComment && !lexeme.IsUnterminated && !strings.HasPrefix(text, "/*!")
+}
+
+// trimBlanks removes the leading lexemes that satisfy isPlainBlank.
+func trimBlanks(text string) string {
+	for text != "" {
+		lexeme := sqllexer.ReadLexeme(text, false)
+		if !isPlainBlank(text, lexeme) {
+			break
+		}
+		text = text[lexeme.Length:]
+	}
+	return text
 }
 
 func (template *Template) scanToken() bool {
-	switch first := template.input[0]; {
-	case first == ' ' || first == '\t' || first == '\r' || first == '\n':
-		template.skipInput(1)
-	case parse.IsWordCharacter(first) && !isDigit(first):
-		return template.scanWord()
-	case strings.HasPrefix(template.input, "/*"):
-		comment, suffix, isTerminated := strings.Cut(template.input[len("/*"):], "*/")
-		template.skipInput(len(template.input) - len(suffix))
-		if parse.IsTransactionHint(comment) {
-			template.TransactionHintCount++
-		}
-		return isTerminated && !strings.HasPrefix(comment, "!") && !parse.IsVariableHint(comment)
-	case first == '#' || strings.HasPrefix(template.input, "-- "):
-		line, _, _ := strings.Cut(template.input, "\n")
-		template.skipInput(len(line))
-	case len(template.Text) == 0:
+	input := template.input
+	switch first, lexeme := input[0], sqllexer.ReadLexeme(input, template.ansiQuotes); {
+	case lexeme.Kind == sqllexer.Word && !isDigit(first):
+		return template.scanWord(input[:lexeme.Length])
+	case isPlainBlank(input, lexeme):
+		template.skipInput(lexeme.Length)
+		return lexeme.Kind != sqllexer.BlockComment || template.scanComment(input[len("/*"):lexeme.Length-len("*/")])
+	case len(template.Text) == 0 || lexeme.IsUnterminated:
 		return false
-	case isDigit(first):
+	case lexeme.Kind == sqllexer.Word:
 		return template.scanNumber(0)
+	case lexeme.Kind == sqllexer.String || lexeme.Kind == sqllexer.QuotedIdentifier:
+		return template.scanQuoted(lexeme)
+	case lexeme.Kind != sqllexer.Symbol:
+		return false
 	case first == '-' && template.isAtCellStart():
-		if digits := trimBlanks(template.input[1:]); digits != "" && isDigit(digits[0]) {
-			return template.scanNumber(len(template.input) - len(digits))
+		if digits := trimBlanks(input[1:]); digits != "" && isDigit(digits[0]) {
+			return template.scanNumber(len(input) - len(digits))
 		}
-		return template.scanSymbol(first)
-	case first == '\'' || first == '"' || first == '`':
-		return template.scanQuoted()
-	default:
-		return template.scanSymbol(first)
 	}
-	return true
+	return template.scanSymbol(input[0])
+}
+
+func (template *Template) scanComment(body string) bool {
+	if parse.IsTransactionHint(body) {
+		template.TransactionHintCount++
+	}
+	return !parse.IsVariableHint(body)
 }
 
 func (template *Template) scanSymbol(symbol byte) bool {
@@ -81,7 +84,7 @@ func (template *Template) scanSymbol(symbol byte) bool {
 	case ';':
 		template.finishSelectElement()
 		template.Remainder, template.input, template.clause = strings.TrimLeft(template.input[1:], whitespace), "", clauseOther
-		return template.Remainder == "" || parse.IsWordCharacter(template.Remainder[0])
+		return template.Remainder == "" || sqllexer.ReadLexeme(template.Remainder, template.ansiQuotes).Kind == sqllexer.Word
 	}
 	isKnown := strings.IndexByte(".=<>!+-*/%&|^~", symbol) >= 0 && !strings.HasPrefix(template.input, "--")
 	template.copyInput(1)
@@ -108,10 +111,7 @@ func (template *Template) getLastByte() byte {
 }
 
 func (template *Template) measureWord(start int) int {
-	for input := template.input; start < len(input) && parse.IsWordCharacter(input[start]); {
-		start++
-	}
-	return start
+	return sqllexer.FindWordEnd(template.input, start)
 }
 
 // addLiteral consumes a literal of length bytes.
@@ -130,8 +130,7 @@ func (template *Template) addLiteral(literal scalar.Parameter, length int) {
 	template.Parameters = append(template.Parameters, literal)
 }
 
-func (template *Template) scanWord() bool {
-	word := template.input[:template.measureWord(0)]
+func (template *Template) scanWord(word string) bool {
 	keyword := findKeyword(word)
 	switch suffix := template.input[len(word):]; {
 	case len(template.Text) == 0:
@@ -144,9 +143,10 @@ func (template *Template) scanWord() bool {
 		return template.addHexadecimal(digits, len("x''")+len(digits))
 	case keyword.isIn(keywordBinaryIntroducer) && strings.HasPrefix(strings.TrimPrefix(suffix, " "), "'"):
 		suffix = strings.TrimPrefix(suffix, " ")
-		content, length := parse.ReadQuoted(suffix)
-		template.addLiteral(scalar.Parameter{Value: table.NewString(content), Form: scalar.FormBinary}, len(template.input)-len(suffix)+length)
-		return length > 0
+		quotation := sqllexer.ReadLexeme(suffix, false)
+		content := sqllexer.Unquote(suffix[:quotation.Length], quotation.Kind)
+		template.addLiteral(scalar.Parameter{Value: table.NewString(content), Form: scalar.FormBinary}, len(template.input)-len(suffix)+quotation.Length)
+		return !quotation.IsUnterminated
 	case template.isAtSavepointName():
 		template.takeSavepointName(word, len(word))
 	case keyword.isIn(keywordNull) && template.isAtCellStart():
@@ -166,24 +166,23 @@ func (template *Template) scanVerb(verb string, keyword keywordSet) bool {
 	return template.isInsert || template.namesSavepoint || keyword.isIn(otherVerbs)
 }
 
-func (template *Template) scanQuoted() bool {
-	quote := template.input[0]
-	value, length := parse.ReadQuoted(template.input)
-	isIdentifier := quote == '`' || quote == '"' && template.ansiQuotes
-	if isIdentifier && quote == '"' && strings.Contains(template.input[:length], `\`) {
-		return false // ReadQuoted takes it for an escape character.
+func (template *Template) scanQuoted(lexeme sqllexer.Lexeme) bool {
+	length, isIdentifier := lexeme.Length, lexeme.Kind == sqllexer.QuotedIdentifier
+	quotation := template.input[:length]
+	if isIdentifier && quotation[0] == '"' && strings.Contains(quotation, `\`) {
+		return false // As in isPlainBlank, no release has a template for it.
 	}
 	if isIdentifier && template.isAtSavepointName() {
-		template.takeSavepointName(value, length)
-		return value != ""
+		template.takeSavepointName(sqllexer.Unquote(quotation, lexeme.Kind), length)
+		return template.SavepointName != ""
 	}
 	isJSONPath := strings.HasSuffix(strings.TrimRight(table.NewBytes(template.Text).Text(), "> "), "-")
 	if isIdentifier || isJSONPath || template.previousKeyword.isIn(keywordsBeforeLiteralString) {
 		template.copyInput(length)
 	} else {
-		template.addLiteral(scalar.Parameter{Value: table.NewString(value)}, length)
+		template.addLiteral(scalar.Parameter{Value: table.NewString(sqllexer.Unquote(quotation, lexeme.Kind))}, length)
 	}
-	return length > 0
+	return true
 }
 
 // scanNumber consumes a number whose digits begin at start. If that is not 0, a minus sign precedes them.
