@@ -28,7 +28,7 @@ func isPlainBlank(text string, lexeme sqllexer.Lexeme) bool {
 
 // trimBlanks removes the leading lexemes that satisfy isPlainBlank.
 func trimBlanks(text string) string {
-	for text != "" {
+	for text != "" && text[0] != ',' && text[0] != ')' { // These follow most literals.
 		lexeme := sqllexer.ReadLexeme(text, false)
 		if !isPlainBlank(text, lexeme) {
 			break
@@ -40,6 +40,10 @@ func trimBlanks(text string) string {
 
 func (template *Template) scanToken() bool {
 	input := template.input
+	if input[0] == ' ' {
+		template.skipInput(1)
+		return true
+	}
 	switch first, lexeme := input[0], sqllexer.ReadLexeme(input, template.ansiQuotes); {
 	case lexeme.Kind == sqllexer.Word && !isDigit(first):
 		return template.scanWord(input[:lexeme.Length])
