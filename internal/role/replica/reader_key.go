@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
@@ -90,9 +91,12 @@ func (r *replica) updateReaderKey(ctx context.Context) (isCurrent bool, _ error)
 	return isPublished, err
 }
 
-// publishReaderKey lets the siblings go in the order of their IDs, so that usually only one submits a key.
+// publishReaderKey leaves the first attempt to the party's first replica node, so that usually only one submits a key.
 func (r *replica) publishReaderKey(ctx context.Context, number uint32) (isPublished bool, _ error) {
-	if r.applied.Load().replicas[0].ID != r.runtime.Self.ID && r.yieldedKeyNumber != number {
+	isSelf := func(member proof.Node) bool { return member.ID == r.runtime.Self.ID }
+	if index := slices.IndexFunc(r.applied.Load().replicas, isSelf); index < 0 {
+		return false, nil // This node has been removed.
+	} else if index > 0 && r.yieldedKeyNumber != number {
 		r.yieldedKeyNumber = number
 		return false, nil
 	}
