@@ -45,6 +45,14 @@ if ! rclone serve s3 --help 2>/dev/null | grep auth-key >/dev/null; then
   rm -r "$(dirname "$rclone_prefix")"
 fi
 
+# SeaweedFS is the object store of the tests of a limited disk. Without micromamba, put its weed on the PATH.
+if ! command -v weed >/dev/null && command -v micromamba >/dev/null; then
+  seaweedfs_prefix=$(mktemp --directory)/seaweedfs
+  micromamba create --quiet --yes --prefix "$seaweedfs_prefix" --channel conda-forge seaweedfs
+  run_as_root install "$seaweedfs_prefix/bin/weed" /usr/local/bin/weed
+  rm -r "$(dirname "$seaweedfs_prefix")"
+fi
+
 cd test/clients/testdata/node
 installed_lock=node_modules/.installed-lock.json
 if ! cmp --silent package-lock.json "$installed_lock"; then

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -21,6 +20,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/storage/archive/archivetest"
+	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -76,17 +76,24 @@ func (n *network) loadDocuments(firstID, endID int) {
 	}
 }
 
-func (n *network) requireLimits() {
-	for _, name := range []string{prunedNode, prunedSibling, ownVerifier} {
+func (n *network) checkLimits(names ...string) error {
+	for _, name := range names {
 		var byteCount int64
-		require.NoError(n.t, filepath.Walk(n.GetNode(name).DataDirectory, func(_ string, info fs.FileInfo, err error) error {
+		_ = filepath.Walk(n.GetNode(name).DataDirectory, func(_ string, info fs.FileInfo, err error) error {
 			if err == nil { // A file may vanish.
 				byteCount += info.Size()
 			}
 			return nil
-		}))
-		require.LessOrEqual(n.t, byteCount, int64(limitMiB<<20), name)
+		})
+		if byteCount > limitMiB<<20 {
+			return fmt.Errorf("the data directory of %s has %d bytes", name, byteCount)
+		}
 	}
+	return nil
+}
+
+func (n *network) requireLimits() {
+	require.NoError(n.t, n.checkLimits(prunedNode, prunedSibling, ownVerifier))
 }
 
 func (n *network) readMetric(name, metric string) float64 {
@@ -130,7 +137,7 @@ func (n *network) auditDocuments(arguments ...string) {
 
 func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 	t.Parallel()
-	server := archivetest.StartS3Server(t)
+	server := archivetest.StartSeaweedFS(t)
 	n := startLimitedNetwork(t, server.URL)
 	n.loadDocuments(0, documentCount/4)
 	earlyHeight := n.queryText(n.OpenDB(prunedNode), "SELECT LEDGER_HEIGHT()")
@@ -149,10 +156,8 @@ func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 	require.ErrorContains(t, db.QueryRow("SELECT body FROM documents WHERE id = 20000").Scan(new(string)), "Error 1290 (HY000): the archive is unavailable")
 	n.executeWhenAccepted(db, "INSERT INTO documents VALUES (1000000, 0, '')")
 
-	objects, err := filepath.Glob(filepath.Join(server.Directory, "party1", "versions-*"))
-	require.NoError(t, err)
-	for index, path := range objects[:6] {
-		require.NoError(t, []func() error{func() error { return os.Remove(path) }, func() error { return os.Truncate(path, 5000) }}[index%2]())
+	for index, name := range server.ListObjects(t, "party1/versions-")[:6] {
+		server.EditObject(t, name, []func([]byte) []byte{func([]byte) []byte { return nil }, statetest.FlipMiddleBit}[index%2])
 	}
 	server.IsDown.Store(false)
 	n.requireEqualDocuments(prunedNode, earlyHeight)
@@ -161,12 +166,13 @@ func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 	n.StartNodes(prunedSibling)
 	n.requireEqualDocuments(prunedSibling, earlyHeight)
 	n.requireLimits()
-	n.WaitForStatus(ownVerifier, func(status httpapi.Status) bool { return fmt.Sprint(status.QuorumHeight) >= height })
+	appliedHeight := n.WaitForStatus(prunedNode, func(httpapi.Status) bool { return true }).Height
+	n.WaitForStatus(ownVerifier, func(status httpapi.Status) bool { return status.QuorumHeight >= appliedHeight })
 }
 
-func TestNodeRefusesWritesAtItsLimitUntilItsArchiveReturns(t *testing.T) {
+func TestNodeRefusesWritesAtItsLimitAndOtherNodesMigrate(t *testing.T) {
 	t.Parallel()
-	server := archivetest.StartS3Server(t)
+	server := archivetest.StartSeaweedFS(t)
 	n := startLimitedNetwork(t, server.URL)
 	server.IsDown.Store(true)
 	db, nextID := n.OpenDB(prunedNode), 0
@@ -184,5 +190,26 @@ func TestNodeRefusesWritesAtItsLimitUntilItsArchiveReturns(t *testing.T) {
 	n.requireLimits()
 	server.IsDown.Store(false)
 	n.loadDocuments(nextID, nextID+documentCount/4)
+
+	// A restored node and those that have kept everything start above their limits.
+	directory := t.TempDir()
+	clustertest.RunSuccessfully(t, "vinterdb", "backup", "--genesis", n.GenesisFile, "--data-dir", n.DataDirectory, directory)
+	n.replaceDisk(prunedSibling)
+	clustertest.RunSuccessfully(t, "vinterdb", "restore", "--config", n.GetNode(prunedSibling).ConfigFile, directory)
+	migrated := []string{"party2-replica2", "party2-verifier"}
+	n.StopNodes(migrated...)
+	for _, name := range migrated {
+		config, err := nodeconfig.Load(n.GetNode(name).ConfigFile)
+		require.NoError(t, err)
+		config.Storage.MaxLocalMiB, config.Storage.ArchiveURL = limitMiB, "file://"+filepath.Join(directory, "party2")
+		require.NoError(t, nodeconfig.Write(n.GetNode(name).ConfigFile, config))
+	}
+	migrated = append(migrated, prunedSibling)
+	for _, name := range migrated {
+		require.Error(t, n.checkLimits(name))
+	}
+	n.StartNodes(migrated...)
+	clustertest.WaitUntil(t, func() error { return n.checkLimits(migrated...) })
 	n.requireEqualDocuments(prunedSibling, "20")
+	n.requireEqualDocuments("party2-replica2", "20")
 }

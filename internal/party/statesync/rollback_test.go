@@ -35,6 +35,28 @@ func TestRollbackWithoutTheArchiveAsksForARebuild(t *testing.T) {
 	require.Error(t, err, "the partial copy must be removed")
 }
 
+func TestRollbackOfAnEvictedStoreReusesItsObjects(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	options := statetest.NewPrunedOptions(disk, nil)
+	var err error
+	options.MaxLocalBytes = 1 << 20
+	options.Archive, err = archive.New(archive.Options{FS: disk, Directory: "/archive", URL: "file:///remote"})
+	require.NoError(t, err)
+	store, model := statetest.OpenWithOptions(t, options), statetest.NewModel(t, 1)
+	model.WindowLength = 20
+	model.ApplyBatches(store, 2000)
+	require.NoError(t, store.ShrinkIfLarge(t.Context(), new(options.MaxLocalBytes)))
+	require.NoError(t, errors.Join(store.Evict(store.Height(), true), store.Close()))
+
+	require.NoError(t, RollBackState(t.Context(), options, 1900))
+	store = statetest.OpenWithOptions(t, options)
+	require.EqualValues(t, 1900, store.Height())
+	model.RequireStore(store)
+	_, err = disk.Stat(options.Directory + "/logs/table-64.records")
+	require.Error(t, err, "the copy has evicted its first versions")
+}
+
 func TestRollbackWithoutTheVerifierAsksForARebuild(t *testing.T) {
 	t.Parallel()
 	complete := statetest.Open(t, vfs.NewMem())

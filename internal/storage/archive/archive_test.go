@@ -115,6 +115,14 @@ func TestS3Archive(t *testing.T) {
 	requireOutageDiffersFromDamage(t, server.URL, server.Directory, server.IsDown.Store)
 }
 
+func TestUrgentSealingKeepsTheFormat(t *testing.T) {
+	sealed := newFixture(t)
+	urgent, err := archive.New(archive.Options{FS: vfs.Default, Directory: sealed.localDirectory, GetUrgency: func() float64 { return 1 }})
+	require.NoError(t, err)
+	require.NoError(t, urgent.Seal(t.Context(), sealed.path, sealed.content))
+	require.NoError(t, sealed.readAll(""))
+}
+
 func TestURLOfTheLocalDirectoryLosesNothing(t *testing.T) {
 	sealed := newFixture(t)
 	require.Error(t, sealed.openArchive("file://"+sealed.localDirectory).Upload(t.Context()))

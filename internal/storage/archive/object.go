@@ -57,7 +57,7 @@ type Object struct {
 
 var getFastEncoder = sync.OnceValue(func() *zstd.Encoder {
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-		zstd.WithEncoderConcurrency(maxUploads), zstd.WithWindowSize(1<<20))
+		zstd.WithEncoderConcurrency(maxUploads), zstd.WithWindowSize(frameBytes))
 	if err != nil {
 		panic(err) // The options are constant.
 	}

@@ -3,10 +3,14 @@ package archive_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,7 +61,7 @@ func openNodeArchive(t testing.TB, url string) *archive.Archive {
 	return opened
 }
 
-func requireSiblingsShareObject(t *testing.T, url, directory string) {
+func requireSiblingsShareObject(t *testing.T, url string, truncateObject func(name string, size int)) {
 	writer, reader, object := openNodeArchive(t, url), openNodeArchive(t, url), newTestObject(20_000, 1000)
 	exists, err := reader.HasObject(t.Context(), object.Name)
 	require.NoError(t, err)
@@ -76,7 +80,7 @@ func requireSiblingsShareObject(t *testing.T, url, directory string) {
 	require.NoError(t, err, "the reader's index is outdated")
 	require.Equal(t, object.frames[19_999], actual)
 
-	require.NoError(t, os.Truncate(filepath.Join(directory, string(object.Name)), 1<<20))
+	truncateObject(string(object.Name), 1<<20)
 	_, err = reader.ReadFrame(&object.Object, 19_998)
 	require.ErrorIs(t, err, durable.ErrCorrupt)
 	require.NotErrorIs(t, err, archive.ErrObjectMissing)
@@ -88,12 +92,21 @@ func requireSiblingsShareObject(t *testing.T, url, directory string) {
 
 func TestSiblingsShareAnObjectInADirectory(t *testing.T) {
 	directory := t.TempDir()
-	requireSiblingsShareObject(t, "file://"+directory, directory)
+	requireSiblingsShareObject(t, "file://"+directory, func(name string, size int) {
+		require.NoError(t, os.Truncate(filepath.Join(directory, name), int64(size)))
+	})
 }
 
 func TestSiblingsShareAnObjectInS3(t *testing.T) {
-	server := archivetest.StartS3Server(t)
-	requireSiblingsShareObject(t, server.URL, server.Directory)
+	for name, startServer := range map[string]func(testing.TB) *archivetest.S3Server{"rclone": archivetest.StartS3Server, "SeaweedFS": archivetest.StartSeaweedFS} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := startServer(t)
+			requireSiblingsShareObject(t, server.URL, func(name string, size int) {
+				server.EditObject(t, name, func(content []byte) []byte { return content[:size] })
+			})
+		})
+	}
 }
 
 func TestReadersShareRequestsAndResumeAfterAnOutage(t *testing.T) {
@@ -119,6 +132,49 @@ func TestReadersShareRequestsAndResumeAfterAnOutage(t *testing.T) {
 	require.ErrorIs(t, object.put(t, store, (*archive.ObjectBuilder).AddFrame), archive.ErrUnavailable)
 	server.IsDown.Store(false)
 	clustertest.WaitUntil(t, func() error { return store.CheckObject(t.Context(), &object.Object, len(object.frames)) })
+}
+
+func TestOneFailedRequestFailsNoReadOrUpload(t *testing.T) {
+	server, object := archivetest.StartS3Server(t), newTestObject(10, 4000)
+	store := openNodeArchive(t, server.URL)
+	refuse := func(status int, code string) http.HandlerFunc {
+		return func(response http.ResponseWriter, _ *http.Request) {
+			response.WriteHeader(status)
+			fmt.Fprintf(response, "<Error><Code>%s</Code></Error>", code)
+		}
+	}
+	injectFault := func(method string, answer http.HandlerFunc) {
+		var hasFailed atomic.Bool
+		server.Intercept.Store(new(func(response http.ResponseWriter, request *http.Request) bool {
+			if request.Method != method || !strings.HasSuffix(request.URL.Path, ".frames") || hasFailed.Swap(true) {
+				return false
+			}
+			answer(response, request)
+			return true
+		}))
+	}
+	for name, answer := range map[string]http.HandlerFunc{
+		"SlowDown":       refuse(http.StatusServiceUnavailable, "SlowDown"),
+		"InternalError":  refuse(http.StatusInternalServerError, "InternalError"),
+		"RequestTimeout": refuse(http.StatusBadRequest, "RequestTimeout"),
+		"reset":          func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+	} {
+		injectFault(http.MethodPut, answer)
+		require.NoError(t, object.put(t, store, (*archive.ObjectBuilder).AddFrame), name)
+		injectFault(http.MethodGet, answer)
+		require.NoError(t, store.CheckObject(t.Context(), &object.Object, len(object.frames)), name)
+	}
+	for name, answer := range map[string]http.HandlerFunc{
+		"no answer": func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() },
+		"short body": func(response http.ResponseWriter, _ *http.Request) {
+			response.Header().Set("Last-Modified", "Sun, 10 Jan 2027 00:00:00 GMT")
+			response.Header().Set("Content-Length", "1000000")
+			response.WriteHeader(http.StatusPartialContent)
+		},
+	} {
+		injectFault(http.MethodGet, answer)
+		require.NoError(t, store.CheckObject(t.Context(), &object.Object, len(object.frames)), name)
+	}
 }
 
 func TestScanDoesNotEvictFramesInUse(t *testing.T) {

@@ -12,6 +12,8 @@ import (
 
 const (
 	readTimeout = 20 * time.Second
+	// A read without an answer is repeated after a second, plus a second per megabyte.
+	minRepeatInterval, repeatIntervalPerByte = time.Second, time.Microsecond
 	// After a remote read has failed, others fail at once for retryDelayFactor times its duration, or until the failed
 	// read succeeds. A reader with another source thus spends at most a tenth of its time on the archive.
 	retryDelayFactor = 9
@@ -103,27 +105,36 @@ func (archive *Archive) readRemoteRange(ctx context.Context, name string, offset
 	return nil, newMissingObjectError(name)
 }
 
-// readWithTimeout uses a goroutine, because nothing interrupts a read from a network file system that does not answer.
+type readResult struct {
+	data []byte
+	err  error
+}
+
+// readWithTimeout returns the first answer to a request that it repeats at doubling intervals, so that one stuck connection
+// costs little. It uses goroutines, because nothing interrupts a read from a network file system that does not answer.
 func (archive *Archive) readWithTimeout(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	select {
-	case archive.readSlots <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	var data []byte
-	result := make(chan error, 1)
-	go func() {
-		var err error
-		data, err = archive.remote.readRange(ctx, name, offset, length)
-		result <- err
-		<-archive.readSlots
-	}()
-	select {
-	case err := <-result:
-		return data, err
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	results, slots, interval := make(chan readResult), archive.readSlots, minRepeatInterval+time.Duration(length)*repeatIntervalPerByte
+	var repetition <-chan time.Time
+	for {
+		select {
+		case slots <- struct{}{}:
+			slots, repetition, interval = nil, time.After(interval), 2*interval
+			go func() {
+				data, err := archive.remote.readRange(ctx, name, offset, length)
+				<-archive.readSlots
+				select {
+				case results <- readResult{data, err}:
+				case <-ctx.Done():
+				}
+			}()
+		case <-repetition:
+			slots = archive.readSlots
+		case result := <-results:
+			return result.data, result.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"sync"
 
@@ -23,29 +24,48 @@ var getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
 
 // Seal durably stores content as the sealed form of the file at path, which the caller then removes.
 func (archive *Archive) Seal(ctx context.Context, path string, content []byte) error {
-	encoder, err := getEncoder()
+	frames, err := archive.compressFrames(ctx, content)
 	if err != nil {
 		return err
 	}
-	var object []byte
-	pacer := pacing.Pacer{GetUrgency: archive.GetUrgency}
 	stub := canon.AppendCount(nil, len(content))
-	for frame := range slices.Chunk(content, frameBytes) {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		start := len(object)
-		object = encoder.EncodeAll(frame, object)
-		hash := sha256.Sum256(object[start:])
-		stub = append(canon.AppendCount(stub, len(object)-start), hash[:]...)
-		pacer.PauseIfDue()
+	for _, frame := range frames {
+		hash := sha256.Sum256(frame)
+		stub = append(canon.AppendCount(stub, len(frame)), hash[:]...)
 	}
+	object := slices.Concat(frames...)
 	archive.sealMutex.RLock()
 	defer archive.sealMutex.RUnlock()
 	if err := archive.local.putObject(ctx, formatObjectName(stub), io.NewSectionReader(bytes.NewReader(object), 0, int64(len(object)))); err != nil {
 		return err
 	}
 	return stubFormat.WriteFile(archive.options.FS, path+durable.SealedSuffix, stub)
+}
+
+// compressFrames trades about 4% of the size for speed, and uses more goroutines, while the local disk fills.
+func (archive *Archive) compressFrames(ctx context.Context, content []byte) ([][]byte, error) {
+	const maxWorkerCount = 4
+	encoder, err := getEncoder()
+	if err != nil {
+		return nil, err
+	}
+	urgency := archive.GetUrgency()
+	if urgency > 0 {
+		encoder = getFastEncoder()
+	}
+	frames, workerCount := slices.Collect(slices.Chunk(content, frameBytes)), max(1, int(math.Ceil(urgency*maxWorkerCount)))
+	var workers sync.WaitGroup
+	for first := range workerCount {
+		workers.Go(func() {
+			pacer := pacing.Pacer{GetUrgency: archive.GetUrgency}
+			for index := first; index < len(frames) && ctx.Err() == nil; index += workerCount {
+				frames[index] = encoder.EncodeAll(frames[index], nil)
+				pacer.PauseIfDue()
+			}
+		})
+	}
+	workers.Wait()
+	return frames, ctx.Err()
 }
 
 // Unseal restores the file at path, so that it can be repaired. Damaged frames become zeros. It does nothing

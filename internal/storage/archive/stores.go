@@ -94,7 +94,11 @@ func (store directoryStore) removeObject(_ context.Context, name string) error {
 	return nil
 }
 
-const uploadTimeout = 10 * time.Minute
+const (
+	// An upload may take minUploadTimeout, plus a second per 100 kB.
+	minUploadTimeout, uploadTimeoutPerByte = 30 * time.Second, 10 * time.Microsecond
+	maxAttempts                            = 3
+)
 
 type s3Store struct {
 	client         *minio.Core
@@ -124,7 +128,6 @@ func parseS3Parameters(location *url.URL) (endpoint *url.URL, region string, _ e
 }
 
 func newS3Store(location *url.URL) (objectStore, error) {
-	const maxAttempts = 3
 	endpoint, region, err := parseS3Parameters(location)
 	if err != nil {
 		return nil, err
@@ -145,7 +148,7 @@ func newS3Store(location *url.URL) (objectStore, error) {
 }
 
 func (store s3Store) putObject(ctx context.Context, name string, content *io.SectionReader) error {
-	ctx, cancel := context.WithTimeout(ctx, uploadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, minUploadTimeout+time.Duration(content.Size())*uploadTimeoutPerByte)
 	defer cancel()
 	// The signature covers Content-MD5, which the server checks.
 	options := minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true, DisableMultipart: true}
@@ -153,7 +156,19 @@ func (store s3Store) putObject(ctx context.Context, name string, content *io.Sec
 	return err
 }
 
-func (store s3Store) readRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+// errIncompleteBody is the failure that the client library does not retry, because it has already returned.
+var errIncompleteBody = errors.New("the response is incomplete")
+
+func (store s3Store) readRange(ctx context.Context, name string, offset int64, length int) (data []byte, err error) {
+	for range maxAttempts {
+		if data, err = store.requestRange(ctx, name, offset, length); !errors.Is(err, errIncompleteBody) {
+			break
+		}
+	}
+	return data, err
+}
+
+func (store s3Store) requestRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+int64(length)-1); err != nil {
 		return nil, err
@@ -172,8 +187,10 @@ func (store s3Store) readRange(ctx context.Context, name string, offset int64, l
 		length = int(min(int64(length), info.Size))
 	}
 	data := make([]byte, length)
-	_, err = io.ReadFull(body, data)
-	return data, err
+	if _, err := io.ReadFull(body, data); err != nil {
+		return nil, fmt.Errorf("%w: %w", errIncompleteBody, err)
+	}
+	return data, nil
 }
 
 func (store s3Store) removeObject(ctx context.Context, name string) error {

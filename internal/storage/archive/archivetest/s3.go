@@ -2,8 +2,10 @@
 package archivetest
 
 import (
+	"bytes"
 	"fmt"
-	"net"
+	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -11,26 +13,38 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 )
 
-// S3Server is rclone on loopback, behind a proxy that injects faults.
+const (
+	accessKey, secretKey       = "test-access-key", "test-secret-key"
+	bucketName, prefix, region = "bucket", "history", "us-east-1"
+)
+
+// S3Server is rclone or SeaweedFS on loopback, behind a proxy that injects faults.
 type S3Server struct {
-	// URL is an archive URL, whose objects are the files in Directory.
+	// URL is an archive URL, whose objects are the files in Directory if the server is rclone.
 	URL, Directory string
 	IsDown         atomic.Bool
 	// Delay is the time.Duration added to each request.
 	Delay        atomic.Int64
 	RequestCount atomic.Int64
+	// Intercept, if set, may answer a request instead of the server.
+	Intercept atomic.Pointer[func(http.ResponseWriter, *http.Request) (isAnswered bool)]
 
 	suspension sync.RWMutex
+	// client bypasses the proxy.
+	client *minio.Client
 }
 
 // SuspendRequests leaves every request unanswered until resume is called or the test ends.
@@ -41,27 +55,81 @@ func (server *S3Server) SuspendRequests(t testing.TB) (resume func()) {
 	return resume
 }
 
-// StartS3Server also puts the server's credentials into the environment of this process and its later children.
+// StartS3Server starts rclone. It also puts the server's credentials into the environment of this process and its later children.
 func StartS3Server(t testing.TB) *S3Server {
-	const accessKey, secretKey = "test-access-key", "test-secret-key"
-	program, root := clustertest.RequireProgram(t, "rclone"), t.TempDir()
+	program, root, address := clustertest.RequireProgram(t, "rclone"), t.TempDir(), fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1))
+	directory := filepath.Join(root, bucketName, prefix)
+	require.NoError(t, os.MkdirAll(directory, 0o700))
+	server := startServer(t, address, exec.CommandContext(t.Context(), program, "serve", "s3", root, "--addr", address, "--auth-key", accessKey+","+secretKey, "--dir-cache-time=0s", "--config="))
+	server.Directory = directory
+	return server
+}
+
+// StartSeaweedFS is StartS3Server for a real object store, which starts more slowly and then answers faster.
+func StartSeaweedFS(t testing.TB) *S3Server {
+	program, root, firstPort := clustertest.RequireProgram(t, "weed"), t.TempDir(), clustertest.ReservePorts(t, 8)
+	identities := fmt.Sprintf(`{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin"]}]}`, accessKey, secretKey)
+	require.NoError(t, os.WriteFile(filepath.Join(root, "s3.json"), []byte(identities), 0o600))
+	arguments := []string{
+		"server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-filer", "-s3", "-s3.config=s3.json", "-s3.port.iceberg=0", "-master.telemetry=false",
+		"-master.peers=none", "-master.volumeSizeLimitMB=1024", "-volume.max=32", "-volume.minFreeSpace=0",
+	}
+	for index, service := range []string{"s3", "filer", "volume", "master"} {
+		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", service, firstPort+2*index), fmt.Sprintf("-%s.port.grpc=%d", service, firstPort+2*index+1))
+	}
+	command := exec.CommandContext(t.Context(), program, arguments...)
+	command.Dir = root
+	return startServer(t, fmt.Sprint("127.0.0.1:", firstPort), command)
+}
+
+// ListObjects returns the names below the URL that start with namePrefix.
+func (server *S3Server) ListObjects(t testing.TB, namePrefix string) (names []string) {
+	for object := range server.client.ListObjects(t.Context(), bucketName, minio.ListObjectsOptions{Prefix: prefix + "/" + namePrefix, Recursive: true}) {
+		require.NoError(t, object.Err)
+		names = append(names, strings.TrimPrefix(object.Key, prefix+"/"))
+	}
+	return names
+}
+
+// EditObject replaces an object with the result of edit, or deletes it if that is nil.
+func (server *S3Server) EditObject(t testing.TB, name string, edit func([]byte) []byte) {
+	object, err := server.client.GetObject(t.Context(), bucketName, prefix+"/"+name, minio.GetObjectOptions{})
+	require.NoError(t, err)
+	defer object.Close()
+	content, err := io.ReadAll(object)
+	require.NoError(t, err)
+	if content = edit(content); content == nil {
+		require.NoError(t, server.client.RemoveObject(t.Context(), bucketName, prefix+"/"+name, minio.RemoveObjectOptions{}))
+	} else {
+		require.NoError(t, server.putObject(t, prefix+"/"+name, content))
+	}
+}
+
+func (server *S3Server) putObject(t testing.TB, key string, content []byte) error {
+	_, err := server.client.PutObject(t.Context(), bucketName, key, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true})
+	return err
+}
+
+// startServer returns once command stores objects at address.
+func startServer(t testing.TB, address string, command *exec.Cmd) *S3Server {
 	require.NoError(t, os.Setenv("AWS_ACCESS_KEY_ID", accessKey))     //nolint:usetesting // Parallel tests set the same values.
 	require.NoError(t, os.Setenv("AWS_SECRET_ACCESS_KEY", secretKey)) //nolint:usetesting // As above.
-	server, address := &S3Server{Directory: filepath.Join(root, "bucket", "history")}, fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1))
-	require.NoError(t, os.MkdirAll(server.Directory, 0o700))
-	command := exec.CommandContext(t.Context(), program, "serve", "s3", root, "--addr", address, "--auth-key", accessKey+","+secretKey, "--dir-cache-time=0s", "--config=")
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // It is killed.
+	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(accessKey, secretKey, ""), Region: region, MaxRetries: 1})
+	require.NoError(t, err)
+	server := &S3Server{client: client}
 	clustertest.WaitUntil(t, func() error {
-		conn, err := net.Dial("tcp", address)
-		if err != nil {
-			return err
-		}
-		return conn.Close()
+		_ = client.MakeBucket(t.Context(), bucketName, minio.MakeBucketOptions{}) // It may exist.
+		return server.putObject(t, "ready", []byte("ready"))
 	})
 	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	forwarder.Transport, forwarder.ErrorLog = &http.Transport{MaxIdleConnsPerHost: 256}, slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
 	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		server.RequestCount.Add(1)
+		if intercept := server.Intercept.Load(); intercept != nil && (*intercept)(response, request) {
+			return
+		}
 		server.suspension.RLock()
 		defer server.suspension.RUnlock()
 		time.Sleep(time.Duration(server.Delay.Load()))
@@ -72,6 +140,6 @@ func StartS3Server(t testing.TB) *S3Server {
 		}
 	}))
 	t.Cleanup(proxy.Close)
-	server.URL = "s3://bucket/history?region=us-east-1&endpoint=" + proxy.URL
+	server.URL = fmt.Sprintf("s3://%s/%s?region=%s&endpoint=%s", bucketName, prefix, region, proxy.URL)
 	return server
 }
