@@ -13,7 +13,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
-	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
@@ -126,9 +125,7 @@ func (partyNode *Node) joinState(ctx context.Context) error {
 	}
 	options := partyNode.getStateOptions()
 	options.Directory = runtime.GetDataPath(joiningStateDirectoryName)
-	client := partyNode.getStateClient()
-	client.WaitForSpace = func(ctx context.Context) error { return runtime.Disk.WaitUntilBelow(ctx, diskspace.ReplayStopped) }
-	if err := client.Join(ctx, options, statesync.NewTarget(statement.Statement)); err != nil {
+	if err := partyNode.getCopyingClient().Join(ctx, options, statesync.NewTarget(statement.Statement)); err != nil {
 		return errors.New(err.Error()) // No cause concerns the open state.
 	}
 	if err := durable.RenameDirectory(runtime.FS, options.Directory, runtime.GetDataPath(joinedStateDirectoryName)); err != nil {

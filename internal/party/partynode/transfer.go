@@ -10,6 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -101,7 +102,7 @@ func (partyNode *Node) transferState(ctx context.Context, networkHeight proof.He
 	if target.Height <= partyNode.State.Height() {
 		return nil
 	}
-	return partyNode.getStateClient().TransferState(ctx, partyNode.State, target)
+	return partyNode.getCopyingClient().TransferState(ctx, partyNode.State, target)
 }
 
 func (partyNode *Node) getStateClient() statesync.Client {
@@ -109,6 +110,15 @@ func (partyNode *Node) getStateClient() statesync.Client {
 		Endpoint: partyNode.runtime.Endpoint, ListPeers: partyNode.listStatePeers,
 		Party: partyNode.runtime.Self.Party, Logger: partyNode.runtime.Logger,
 	}
+}
+
+// getCopyingClient returns a client that pauses while the disk is full.
+func (partyNode *Node) getCopyingClient() statesync.Client {
+	client := partyNode.getStateClient()
+	client.WaitForSpace = func(ctx context.Context) error {
+		return partyNode.runtime.Disk.WaitUntilBelow(ctx, diskspace.ReplayStopped)
+	}
+	return client
 }
 
 // listStatePeers returns the party's other nodes, and then the other parties' nodes in random order.

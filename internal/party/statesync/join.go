@@ -31,25 +31,30 @@ func (client Client) Join(ctx context.Context, options state.Options, target Tar
 		return err
 	}
 	_, rowCount := countVersionsAndRows(store.Snapshot())
-	client.Logger.Info("fetched the live versions", "height", store.BaseHeight(), "row_count", rowCount)
+	client.Logger.Info("fetched the live versions", "height", store.BaseHeight(), "row_count", rowCount, "base_run_count", len(store.BaseRuns().ListActive()))
 	defer store.SuspendPacing()()
 	err = client.TransferState(ctx, store, target)
 	if err == nil {
-		err = checkConflictWindow(store)
+		err = checkJoinedState(store)
 	}
-	if err = errors.Join(err, store.Close()); errors.Is(err, errIncompleteWindow) {
+	if err = errors.Join(err, store.Close()); errors.Is(err, errUselessJoin) {
 		return errors.Join(err, durable.RemoveDirectory(options.FS, options.Directory))
 	}
 	return err
 }
 
-var errIncompleteWindow = errors.New("the joined state lacks part of the conflict window")
+var errUselessJoin = errors.New("the joined state is unusable")
 
-// checkConflictWindow checks the base height, which the sender of the join plan chose. Replay must need no pruned version.
-func checkConflictWindow(store *state.Store) error {
+// checkJoinedState checks the base runs and the base height, which the sender of the join plan chose. Replay must need no pruned version.
+func checkJoinedState(store *state.Store) error {
+	if err := store.CheckJoinedRuns(); errors.Is(err, state.ErrUnauthentic) {
+		return fmt.Errorf("%w: %w", errUselessJoin, err)
+	} else if err != nil {
+		return err
+	}
 	windowBase, err := store.FindWindowBase(store.Height())
 	if err == nil && windowBase < store.BaseHeight() {
-		return fmt.Errorf("%w: base height=%d, expected at most %d", errIncompleteWindow, store.BaseHeight(), windowBase)
+		return fmt.Errorf("%w: it lacks part of the conflict window: base height=%d, expected at most %d", errUselessJoin, store.BaseHeight(), windowBase)
 	}
 	return err
 }
@@ -75,8 +80,12 @@ func (peer remotePeer) FetchSegment(request []byte, readEntries func(io.Reader) 
 	return peer.client.callPeer(peer.ctx, peer.node, frameSegmentRequest, request, readEntries)
 }
 
-func (peer remotePeer) FetchJoinPlan(rootHeight proof.Height, readPlan func(io.Reader) error) error {
-	return peer.client.callPeer(peer.ctx, peer.node, framePlanRequest, canon.AppendUvarint(nil, rootHeight), readPlan)
+func (peer remotePeer) FetchJoinPlan(request state.PlanRequest, readPlan func(io.Reader) error) error {
+	kind := framePlanRequest
+	if request.IsFromBase {
+		kind = frameBasePlanRequest
+	}
+	return peer.client.callPeer(peer.ctx, peer.node, kind, canon.AppendUvarint(nil, request.RootHeight), readPlan)
 }
 
 // localPeer implements state.Peer on a store in this process.
@@ -92,8 +101,8 @@ func (peer localPeer) FetchSegment(request []byte, readEntries func(io.Reader) e
 	return pipeStream(func(output io.Writer) error { return peer.store.ExportSegment(output, request) }, readEntries)
 }
 
-func (peer localPeer) FetchJoinPlan(rootHeight proof.Height, readPlan func(io.Reader) error) error {
-	return pipeStream(func(output io.Writer) error { return peer.store.ExportJoinPlan(output, rootHeight) }, readPlan)
+func (peer localPeer) FetchJoinPlan(request state.PlanRequest, readPlan func(io.Reader) error) error {
+	return pipeStream(func(output io.Writer) error { return peer.store.ExportJoinPlan(output, request) }, readPlan)
 }
 
 func pipeStream(write func(io.Writer) error, read func(io.Reader) error) error {

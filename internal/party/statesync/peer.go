@@ -33,6 +33,7 @@ const (
 	framePlanRequest
 	framePatchRangeRequest
 	frameRunRequest
+	frameBasePlanRequest
 )
 
 const (
@@ -97,14 +98,14 @@ func (server *server) writeResponse(ctx context.Context, writer io.Writer, kind 
 		return WriteTransfer(ctx, writer, server.store, span)
 	case frameSegmentRequest:
 		return server.store.ExportSegment(writer, request)
-	case framePlanRequest:
+	case framePlanRequest, frameBasePlanRequest:
 		// A plan can take as much memory as a table's bitmap.
 		if !server.planMutex.TryLock() {
 			return errors.New("another node is fetching a join plan")
 		}
 		defer server.planMutex.Unlock()
 		reader := canon.NewReader(request)
-		return server.store.ExportJoinPlan(writer, proof.Height(reader.ReadUvarint()))
+		return server.store.ExportJoinPlan(writer, state.PlanRequest{RootHeight: proof.Height(reader.ReadUvarint()), IsFromBase: kind == frameBasePlanRequest})
 	case frameRunRequest:
 		return server.store.BaseRuns().ExportFrames(ctx, writer, request)
 	case framePatchRangeRequest:
@@ -207,7 +208,7 @@ func (client Client) callPeer(ctx context.Context, peer proof.Node, kind byte, r
 		if peer.Party == client.Party { // It may be reading a slow archive, and gains nothing from a delay.
 			response.gracePeriod = math.MaxInt64
 		}
-		if kind == framePlanRequest {
+		if kind == framePlanRequest || kind == frameBasePlanRequest {
 			response.timeout = planTimeout
 		}
 		if client.WaitForSpace != nil {

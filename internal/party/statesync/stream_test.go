@@ -175,7 +175,7 @@ func TestJoinStartsOverIfItsBaseIsInsideTheConflictWindow(t *testing.T) {
 	require.NoError(t, store.Close())
 
 	client := connectPeers(t, source)
-	require.ErrorIs(t, client.Join(t.Context(), options, target), errIncompleteWindow)
+	require.ErrorIs(t, client.Join(t.Context(), options, target), errUselessJoin)
 	require.NoError(t, client.Join(t.Context(), options, target))
 	require.EqualValues(t, 80, statetest.OpenWithOptions(t, options).BaseHeight())
 }

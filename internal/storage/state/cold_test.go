@@ -367,3 +367,51 @@ func TestEvictionSurvivesPowerLoss(t *testing.T) {
 		require.NoError(t, recovered.Close())
 	}
 }
+
+func TestJoinFromABaseBuildsNoIndex(t *testing.T) {
+	t.Parallel()
+	shared, model := newBucket(t), statetest.NewModel(t, 8)
+	model.BaseLength, model.WindowLength = 250, windowLength
+	options := statetest.NewPrunedOptions(vfs.NewMem(), nil)
+	options.BaseRunRole = state.BuildsBaseRuns
+	verifier := shared.openStore(options)
+	advance := func(batchCount int) {
+		model.ApplyBatches(verifier.Store, batchCount)
+		statetest.BuildBaseRuns(t, verifier.Store)
+		model.EffectiveRuns = verifier.BaseRuns().ListActive()
+		model.ApplyBatches(verifier.Store, 2*windowLength)
+		verifier.evictAll()
+	}
+	join := func(edit func([]byte) []byte) (*state.Store, error) {
+		root, err := verifier.ResultRootAt(verifier.Height())
+		require.NoError(t, err)
+		options := shared.addArchive(statetest.NewPrunedOptions(vfs.NewMem(), func(request []byte) ([]byte, error) { return verifier.ServeHistory(request) }))
+		options.BaseRunRole, options.MaxLocalBytes = state.AdoptsBaseRuns, 8<<10 // The indexes would exceed it.
+		peers := []state.Peer{statetest.Peer{Store: verifier.Store, Edit: edit}}
+		return state.Join(t.Context(), options, state.JoinOptions{RootHeight: verifier.Height(), ResultRoot: root, Peers: peers, NearPeerCount: 1})
+	}
+	advance(3100)
+	_, err := join(func(response []byte) []byte { return response[:len(response)-1] })
+	require.Error(t, err)
+
+	joined, err := join(nil)
+	require.NoError(t, err)
+	defer joined.Close()
+	require.Equal(t, model.EffectiveRuns, joined.BaseRuns().ListActive())
+	require.Equal(t, joined.BaseRuns().GetLastHeight(), joined.Height())
+	model.RequireSnapshot(joined.Snapshot())
+	require.ErrorIs(t, joined.CheckJoinedRuns(), state.ErrUnauthentic, "no imported height has the runs yet")
+	statetest.ImportHeights(t, joined, verifier.Store, verifier.Height())
+	require.NoError(t, joined.CheckJoinedRuns())
+	model.RequireStore(joined)
+
+	advance(500)
+	statetest.ImportHeights(t, joined, verifier.Store, verifier.Height())
+	require.NoError(t, errors.Join(joined.Sync(), joined.BaseRuns().Adopt(t.Context())))
+	require.Equal(t, model.EffectiveRuns, joined.BaseRuns().ListActive())
+	(&coldStore{Store: joined, t: t}).offloadAll()
+	require.NoError(t, joined.Evict(joined.Height(), true))
+	statetest.PruneAll(t, joined)
+	model.RequireStore(joined)
+	require.NoError(t, scrubStore(joined, nil))
+}

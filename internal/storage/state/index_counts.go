@@ -32,9 +32,12 @@ func (store *Store) checkIndexCountsOnce() error {
 	return durable.WriteFile(fileSystem, markerPath, nil)
 }
 
-// invalidateIndexCounts makes the next Open count the entries.
-func (store *Store) invalidateIndexCounts() error {
+// setIndexesCounted with false makes the next Open count the entries.
+func (store *Store) setIndexesCounted(isCounted bool) error {
 	fileSystem, directory := store.options.FS, store.options.Directory
+	if isCounted {
+		return durable.WriteFile(fileSystem, fileSystem.PathJoin(directory, countedMarkerName), nil)
+	}
 	return errors.Join(fileSystem.RemoveAll(fileSystem.PathJoin(directory, countedMarkerName)), durable.SyncDirectory(fileSystem, directory))
 }
 

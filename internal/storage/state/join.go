@@ -16,10 +16,11 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/keyrun"
 )
 
 // joinProgressFormat is that of the files in the subdirectory "join", which record the finished steps.
-var joinProgressFormat = durable.Format{Name: "vinterdb join progress", Version: 1}
+var joinProgressFormat = durable.Format{Name: "vinterdb join progress", Version: 2}
 
 // JoinOptions names the state to join and its sources, none of which is trusted.
 type JoinOptions struct {
@@ -45,7 +46,7 @@ func Join(ctx context.Context, options Options, join JoinOptions) (*Store, error
 			store, err = Open(options)
 		}
 	}
-	if errors.Is(err, durable.ErrCorrupt) { // Its own files are damaged, so the next call starts over.
+	if errors.Is(err, durable.ErrCorrupt) || errors.Is(err, durable.ErrUnsupportedVersion) { // Its own files are damaged or outdated, so the next call starts over.
 		err = errors.Join(errors.New(err.Error()), durable.RemoveDirectory(options.FS, options.Directory))
 	}
 	if err != nil {
@@ -65,6 +66,8 @@ type joiner struct {
 	store         *Store
 	failureCounts []atomic.Int64 // By peer.
 	requestCount  atomic.Int64
+	// isFromBase is set once the plan is known. The join then builds no index.
+	isFromBase bool
 }
 
 func (joiner *joiner) getProgressPath(name string) string {
@@ -117,6 +120,7 @@ func (joiner *joiner) buildStore() error {
 	if err != nil || plan.leaf.Height == 0 {
 		return err
 	}
+	joiner.isFromBase = len(plan.runs) > 0
 	defer joiner.store.SuspendPacing()()
 	if err := joiner.store.files.LoadChunks(); err != nil {
 		return err
@@ -132,9 +136,11 @@ func (joiner *joiner) buildStore() error {
 	if err := joiner.fetchTables(catalogTables, catalog.NewEmpty()); err != nil {
 		return err
 	}
-	objects, err := joiner.loadCatalog(catalogTables)
-	if err != nil {
-		return err
+	objects := catalog.NewEmpty()
+	if !joiner.isFromBase {
+		if objects, err = joiner.loadCatalog(catalogTables); err != nil {
+			return err
+		}
 	}
 	if err := joiner.fetchTables(otherTables, objects); err != nil {
 		return err
@@ -142,28 +148,49 @@ func (joiner *joiner) buildStore() error {
 	return joiner.commitPlan(plan)
 }
 
-func (joiner *joiner) fetchPlan() (encoded []byte, _ error) {
-	fileSystem := joiner.options.FS
-	err := joiner.tryPeers(func(peer Peer) error {
-		if err := errors.Join(joiner.store.Close(), durable.RemoveDirectory(fileSystem, joiner.options.Directory)); err != nil {
-			return err
+func (joiner *joiner) fetchPlan() (encoded []byte, err error) {
+	var baseErr error
+	for ordinal := 0; ordinal < joiner.NearPeerCount && joiner.canJoinFromBase() && encoded == nil; ordinal++ {
+		if encoded, err = joiner.fetchPlanFrom(joiner.Peers[ordinal], true); err != nil {
+			baseErr = errors.Join(baseErr, fmt.Errorf("from a base, %v: %s", joiner.Peers[ordinal], err.Error()))
 		}
-		store, err := Open(joiner.options)
-		if err != nil {
-			return err
-		}
-		joiner.store = store
-		defer store.SuspendPacing()()
-		return peer.FetchJoinPlan(joiner.RootHeight, func(stream io.Reader) error {
-			plan, err := store.importJoinPlan(stream, basePoint{joiner.RootHeight, joiner.ResultRoot})
-			encoded = plan.encode()
+	}
+	if encoded == nil {
+		err = joiner.tryPeers(func(peer Peer) (err error) {
+			encoded, err = joiner.fetchPlanFrom(peer, false)
 			return err
 		})
-	})
+	}
+	if err != nil {
+		return nil, errors.Join(err, baseErr)
+	}
+	fileSystem := joiner.options.FS
+	return encoded, errors.Join(durable.SyncDirectory(fileSystem, joiner.store.getLogDirectory()), durable.MakeDirectory(fileSystem, joiner.getProgressPath("")))
+}
+
+// fetchPlanFrom starts over with an empty store. The result is nil after an error.
+func (joiner *joiner) fetchPlanFrom(peer Peer, isFromBase bool) ([]byte, error) {
+	if err := errors.Join(joiner.store.Close(), durable.RemoveDirectory(joiner.options.FS, joiner.options.Directory)); err != nil {
+		return nil, err
+	}
+	store, err := Open(joiner.options)
 	if err != nil {
 		return nil, err
 	}
-	return encoded, errors.Join(durable.SyncDirectory(fileSystem, joiner.store.getLogDirectory()), durable.MakeDirectory(fileSystem, joiner.getProgressPath("")))
+	joiner.store = store
+	defer store.SuspendPacing()()
+	var plan *joinPlan
+	err = peer.FetchJoinPlan(PlanRequest{joiner.RootHeight, isFromBase}, func(stream io.Reader) (err error) {
+		plan, err = store.importJoinPlan(stream, basePoint{joiner.RootHeight, joiner.ResultRoot}, isFromBase)
+		return err
+	})
+	if err == nil {
+		err = joiner.checkPlan(plan)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return plan.encode(), nil
 }
 
 func (joined *joinedTable) getPruning() tablePruning {
@@ -196,7 +223,7 @@ func (joiner *joiner) commitPlan(plan *joinPlan) error {
 		return err
 	}
 	resultExtent := results.CopyExtent()
-	if err := errors.Join(results.Flush(&resultExtent), joiner.store.invalidateIndexCounts(), durable.SyncDirectory(joiner.options.FS, joiner.store.getLogDirectory())); err != nil {
+	if err := errors.Join(results.Flush(&resultExtent), joiner.store.setIndexesCounted(joiner.isFromBase), durable.SyncDirectory(joiner.options.FS, joiner.store.getLogDirectory())); err != nil {
 		return err
 	}
 	return joiner.store.lsm.Commit(uint64(plan.leaf.Height), func(writer *lsm.Writer) {
@@ -210,6 +237,9 @@ func (joiner *joiner) commitPlan(plan *joinPlan) error {
 		}
 		for _, joined := range plan.tables {
 			writeObjects(writer, joined.id, joined.objects)
+		}
+		if joiner.isFromBase {
+			writer.Set(newSpace(spaceBaseRuns, 0, 0), runListKey, keyrun.AppendBaseRuns(nil, plan.runs))
 		}
 	})
 }

@@ -23,7 +23,8 @@ import (
 //	subtrees  one each, up to getPrefixEnd: its level, its root and the indexes of its live versions
 //	versions  one for each later version: a bool that says whether it is live, and its payload
 //	then:
-//	rows      each table's row count. No root covers it, so it is used only for dropped tables. Earlier releases omit it
+//	rows      each table's row count. No root covers it, so it is used only for dropped tables and from a base.
+//	          Earlier releases omit it
 
 const planBufferBytes = 256 << 10
 
@@ -35,9 +36,14 @@ func getPrefixEnd(summary *proof.TableSummary) uint64 {
 	return alignToPrefix(summary.VersionCount)
 }
 
-// ExportJoinPlan writes a plan whose base is the start of the conflict window at rootHeight.
-func (store *Store) ExportJoinPlan(output io.Writer, rootHeight proof.Height) error {
+// ExportJoinPlan writes a plan whose base is the start of the conflict window at request.RootHeight, or the
+// last boundary in effect there.
+func (store *Store) ExportJoinPlan(output io.Writer, request PlanRequest) error {
+	rootHeight := request.RootHeight
 	height, err := store.FindWindowBase(rootHeight)
+	if err == nil && request.IsFromBase {
+		height, err = store.writeBaseRuns(output, height)
+	}
 	if err != nil {
 		return err
 	}

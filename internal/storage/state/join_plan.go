@@ -17,6 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/keyrun"
 	"github.com/vinterhall/vinterdb/proof/merkle"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -34,6 +35,9 @@ type joinPlan struct {
 	resultPrefix recordlog.Prefix
 	resultExtent recordlog.Extent
 	tables       []*joinedTable
+	// runs is empty unless the plan is from a base. liveCount is not stored.
+	runs      []keyrun.BaseRun
+	liveCount uint64
 }
 
 // joinedTable has segments without records, and no rows, until they are fetched.
@@ -47,6 +51,7 @@ type joinedTable struct {
 
 func (plan *joinPlan) encode() []byte {
 	buffer := recordlog.AppendExtent(recordlog.AppendPrefix(plan.leaf.Append(nil), &plan.resultPrefix), &plan.resultExtent)
+	buffer = keyrun.AppendBaseRuns(buffer, plan.runs)
 	for _, joined := range plan.tables {
 		buffer = append(canon.AppendUvarint(buffer, joined.id), joined.encode()...)
 		buffer = canon.AppendBool(recordlog.AppendPrefix(buffer, &joined.prefix), joined.isDropped)
@@ -57,6 +62,7 @@ func (plan *joinPlan) encode() []byte {
 func decodeJoinPlan(encoded []byte) (*joinPlan, error) {
 	reader := canon.NewReader(encoded)
 	plan := &joinPlan{leaf: proof.ReadResultLeaf(&reader), resultPrefix: recordlog.ReadPrefix(&reader), resultExtent: recordlog.ReadExtent(&reader)}
+	plan.runs = keyrun.ReadBaseRuns(&reader)
 	for reader.Remaining() > 0 {
 		manifest := readTableManifest(&reader, table.ID(reader.ReadUvarint()))
 		plan.tables = append(plan.tables, &joinedTable{manifest, recordlog.ReadPrefix(&reader), reader.ReadBool(), nil})
@@ -78,9 +84,14 @@ type planImporter struct {
 	logFlushes      errgroup.Group
 }
 
-func (store *Store) importJoinPlan(stream io.Reader, trusted basePoint) (*joinPlan, error) {
+func (store *Store) importJoinPlan(stream io.Reader, trusted basePoint, isFromBase bool) (*joinPlan, error) {
 	importer := &planImporter{store: store, stream: bufio.NewReaderSize(stream, planBufferBytes), isTombstone: map[string]bool{}}
 	importer.logFlushes.SetLimit(MaxJoinRequests)
+	if isFromBase {
+		if err := importer.importBaseRuns(); err != nil {
+			return &importer.plan, err
+		}
+	}
 	var summaries []proof.TableSummary
 	err := importer.readRecord(func(header *canon.Reader) (err error) {
 		summaries, err = importer.importHeader(header, trusted)
@@ -92,7 +103,7 @@ func (store *Store) importJoinPlan(stream io.Reader, trusted basePoint) (*joinPl
 		}
 	}
 	if err == nil {
-		err = importer.importDroppedRowCounts()
+		err = importer.importRowCounts()
 	}
 	if err == nil {
 		err = importer.commitPendingBitmaps()
@@ -109,17 +120,17 @@ func (importer *planImporter) commitPendingBitmaps() error {
 	return importer.store.commitBitmaps(builders...)
 }
 
-// importDroppedRowCounts keeps the store's result records equal to those of its peers, whose repairs it serves.
-func (importer *planImporter) importDroppedRowCounts() error {
+// importRowCounts keeps the store's result records equal to those of its peers, whose repairs it serves.
+func (importer *planImporter) importRowCounts() error {
 	err := importer.readRecord(func(record *canon.Reader) error {
 		for _, joined := range importer.plan.tables {
-			if rowCount := record.ReadUvarint(); joined.isDropped {
+			if rowCount := record.ReadUvarint(); joined.isDropped || len(importer.plan.runs) > 0 {
 				joined.rowCount = rowCount
 			}
 		}
 		return nil
 	})
-	if errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) && len(importer.plan.runs) == 0 {
 		return nil
 	}
 	return err
@@ -194,6 +205,7 @@ func (importer *planImporter) importTable(summary *proof.TableSummary) error {
 			if joined.isDropped {
 				return nil
 			}
+			importer.plan.liveCount += uint64(len(indexes))
 			return liveBits.extendTo(subtree.End(), indexes)
 		})
 	}

@@ -213,6 +213,9 @@ func (part *tablePart) fetchVersions() (description []byte, _ error) {
 		return nil, err
 	}
 	subtree := prefix.Segments[part.ordinal].Subtree
+	if part.ordinal < len(part.table.objects) && part.joiner.isFromBase {
+		return part.readObject(coldlog.Subtree(subtree), nil)
+	}
 	indexes, err := listSetBits(part.liveBits, subtree.First, subtree.End())
 	if err != nil {
 		return nil, err
@@ -239,6 +242,9 @@ func (part *tablePart) discardEntries() {
 
 func (part *tablePart) addVersion(index uint64, payload []byte) error {
 	const maxBufferedBytes = 48 << 20
+	if part.joiner.isFromBase {
+		return nil
+	}
 	version, err := proof.DecodeVersion(payload[min(1, len(payload)):])
 	if err != nil {
 		return err

@@ -154,7 +154,7 @@ type Peer interface {
 	// FetchSegment passes request to Store.ExportSegment, and its output to readEntries.
 	FetchSegment(request []byte, readEntries func(io.Reader) error) error
 	// FetchJoinPlan passes the output of Store.ExportJoinPlan to readPlan.
-	FetchJoinPlan(rootHeight proof.Height, readPlan func(io.Reader) error) error
+	FetchJoinPlan(request PlanRequest, readPlan func(io.Reader) error) error
 }
 
 // Repair restores damaged versions from peer, while the store stays in use. If the error wraps ErrCorrupt,

@@ -11,7 +11,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
-	"github.com/vinterhall/vinterdb/proof"
 )
 
 // NewPrunedOptions returns options with small caches and chunks.
@@ -73,6 +72,6 @@ func (peer Peer) FetchSegment(request []byte, readEntries func(io.Reader) error)
 }
 
 // FetchJoinPlan implements state.Peer.
-func (peer Peer) FetchJoinPlan(rootHeight proof.Height, readPlan func(io.Reader) error) error {
-	return peer.transferStream(func(output io.Writer) error { return peer.Store.ExportJoinPlan(output, rootHeight) }, readPlan)
+func (peer Peer) FetchJoinPlan(request state.PlanRequest, readPlan func(io.Reader) error) error {
+	return peer.transferStream(func(output io.Writer) error { return peer.Store.ExportJoinPlan(output, request) }, readPlan)
 }
