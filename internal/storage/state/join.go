@@ -155,6 +155,9 @@ func (joiner *joiner) fetchPlan() (encoded []byte, err error) {
 			baseErr = errors.Join(baseErr, fmt.Errorf("from a base, %v: %s", joiner.Peers[ordinal], err.Error()))
 		}
 	}
+	if baseErr != nil {
+		joiner.options.Logger.Info("cannot join from a base", "error", baseErr)
+	}
 	if encoded == nil {
 		err = joiner.tryPeers(func(peer Peer) (err error) {
 			encoded, err = joiner.fetchPlanFrom(peer, false)
