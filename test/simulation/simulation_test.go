@@ -146,7 +146,7 @@ func runSeed(t *testing.T, planned plan, runSchedule func(*simulation)) {
 
 func (s *simulation) selectKinds(pattern *regexp.Regexp) []fault.Kind {
 	kinds := slices.Concat(fault.CommonKinds, s.listLinkFaults(), s.listDiskFaults(), s.listOutageFaults(),
-		s.listMembershipFaults(), s.listForkFaults(), s.listDishonestPartyFaults())
+		s.listMembershipFaults(), s.listForkFaults(), s.listBranchFaults(), s.listDishonestPartyFaults())
 	kinds = slices.DeleteFunc(kinds, func(kind fault.Kind) bool { return !pattern.MatchString(kind.Name) })
 	require.NotEmpty(s.t, kinds, "-kinds=%s matches no kind of fault", pattern)
 	return kinds

@@ -32,7 +32,7 @@ func (machine *Machine) hasRecentAnswer(party proof.PartyID, now proof.Timestamp
 
 // ListAwaitedVerifiers returns the verifiers to ask for their checkpoints.
 func (machine *Machine) ListAwaitedVerifiers(now proof.Timestamp) []proof.Node {
-	if !machine.needsConfirmation(now) {
+	if _, isMember := machine.chain.Membership.FindParty(machine.self.Party); !isMember || !machine.needsConfirmation(now) {
 		return nil
 	}
 	return slices.DeleteFunc(machine.chain.Membership.ListNodes(proof.RoleVerifier), func(verifier proof.Node) bool {

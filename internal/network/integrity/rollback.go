@@ -20,6 +20,9 @@ import (
 // The abandoned batches are saved, and the node must start with a new ledger.
 var ErrLedgerUnusable = errors.New("the ledger cannot be rolled back")
 
+// objectRetryCount is the number of seconds for which a rollback waits for a missing archive object to return.
+const objectRetryCount = 60
+
 // rollBackLedger makes the ledger a prefix of the one that has target. Every step can be repeated after a crash.
 func (detector *ForkDetector) rollBackLedger(ctx context.Context, target anchor.Position, discardAbove func(proof.Height) error) error {
 	for {
@@ -43,7 +46,6 @@ func (detector *ForkDetector) abandonBranch(ctx context.Context, target anchor.P
 		return err
 	}
 	detector.runtime.Logger.Warn("abandoning a branch", "first_height", commonHeight+1, "last_height", detector.store.Height())
-	const objectRetryCount = 60
 	if err := detector.saveBranch(ctx, max(commonHeight, detector.store.PrunedHeight())+1, objectRetryCount); err != nil {
 		return err
 	}
@@ -85,13 +87,15 @@ func (detector *ForkDetector) findCommonHeight(ctx context.Context, target ancho
 		return target.Height, target.Height >= detector.store.PrunedHeight(), nil
 	}
 	lower, upper := max(detector.store.PrunedHeight(), 1)-1, min(detector.store.Height(), target.Height)
-	isDamaged := false
+	isDamaged, objectDeadline := false, time.Now().Add(objectRetryCount*time.Second)
 	bisectHeights := func(fetcher relay.Fetcher) error {
 		for lower < upper {
 			height := upper - (upper-lower)/2
 			survivingRoot, fetchErr := fetcher.FetchRoot(height)
 			ownRoot, readErr := detector.store.RootAt(height)
 			switch err := errors.Join(fetchErr, readErr); {
+			case archive.IsObjectDamage(readErr) && time.Now().Before(objectDeadline):
+				return err
 			case errors.Is(readErr, durable.ErrCorrupt): // No peer serves the abandoned batches from which a repair would derive it.
 				isDamaged = true
 				return raiseLedgerAlarm(detector.runtime, height, readErr)

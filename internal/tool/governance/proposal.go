@@ -186,7 +186,7 @@ func (proposal *Proposal) Install(config nodeconfig.Config) error {
 		return fmt.Errorf("no node has the key of key_file=%s after this proposal", config.KeyFile)
 	case !wasMember:
 		// A party that is admitted again has files from a branch on which it had another ID.
-		if identity, err := nodeconfig.LoadIdentity(config); err != nil || identity.Self != self || identity.InitialMembership.GetBranchID() != chain.Membership.GetBranchID() {
+		if identity, err := nodeconfig.LoadIdentity(config); err != nil || !identity.Knowledge.Chain.Membership.HasQuorumHash(chain.Membership.GetQuorumHash()) {
 			if err := config.RemoveTrustFiles(); err != nil {
 				return err
 			}
