@@ -32,7 +32,7 @@ These were decided by analysis; only the chosen option was built.
 | Version 4 only | Every version | Anchors are outside the ledger, so a network of version 3 gets the same procedure with `recover_fork`, and no old code stays |
 
 Handshakes carry the branch ID only between nodes of this release. The proof of a log node's successor stays, because a node with an old disk needs it to find the log,
-but it no longer restricts what a party node accepts. That removed a survey of all verifiers, with a wait of up to 1 s, from each start and from the end of each outage.
+but it no longer restricts what a party node accepts. So it needs no header, and a pruned ledger keeps none for it. That also removed a survey of all verifiers, with a wait of up to 1 s, from each start and from the end of each outage.
 
 A node that an anchor moves to a branch without its key rotation picks the earlier key from its key file. That replaced the command that rewrote the file, and its guard against unused recoveries.
 

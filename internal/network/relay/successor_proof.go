@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/network/transport"
@@ -11,8 +10,8 @@ import (
 )
 
 // The request of successorServiceName is the quorum hash of the caller's membership. The reply is empty unless the server's
-// ledger replaced a log node after that. It then has a checkpoint, the quorum's changes up to the last replacement, and
-// the header of that change's batch with its path under the checkpoint.
+// ledger replaced a log node after that. It then has a checkpoint and the quorum's changes up to the last replacement.
+// The previous release adds a header, which this one ignores.
 const (
 	successorServiceName      = "relay-successor/1"
 	frameSuccessor       byte = 1
@@ -28,17 +27,13 @@ func (server *Server) serveSuccessor(_ context.Context, conn *transport.Conn) er
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	reply, err := server.encodeSuccessor(quorumHash)
-	if err != nil {
-		return err
-	}
-	return conn.Send(frameSuccessor, reply)
+	return conn.Send(frameSuccessor, server.encodeSuccessor(quorumHash))
 }
 
-func (server *Server) encodeSuccessor(quorumHash proof.Hash) ([]byte, error) {
+func (server *Server) encodeSuccessor(quorumHash proof.Hash) []byte {
 	checkpoint := server.store.Checkpoint()
 	if checkpoint == nil {
-		return nil, nil
+		return nil
 	}
 	history := server.store.Membership().TruncateAfter(checkpoint.Height - 1)
 	var missing []proof.AppliedChange
@@ -51,14 +46,13 @@ func (server *Server) encodeSuccessor(quorumHash proof.Hash) ([]byte, error) {
 		missing = missing[:len(missing)-1]
 	}
 	if len(missing) == 0 {
-		return nil, nil
+		return nil
 	}
 	buffer := canon.AppendCount(checkpoint.Append(nil), len(missing))
 	for _, applied := range missing {
 		buffer = applied.Change.Append(buffer)
 	}
-	proven, err := server.store.ProveLogReplacement(missing[len(missing)-1].Height, checkpoint.Height)
-	return proof.AppendHashes(canon.AppendBytes(buffer, proven.Header.Append(nil)), proven.LogPath), err
+	return buffer
 }
 
 // fetchSuccessor returns the membership after the last replacement of a log node that peer proves to follow known, or nil if it has none.
@@ -78,8 +72,8 @@ func fetchSuccessor(ctx context.Context, endpoint *transport.Endpoint, peer proo
 	return found, err
 }
 
-// verifySuccessor needs both of its checks. The changes alone prove nothing, because a forged branch can carry the genuine
-// ones. Nor does the checkpoint, because an approved log node whose change was never recorded can add its signature to any.
+// verifySuccessor requires the checkpoint, because a quorum can approve a change that is never recorded. The result only
+// says whom to dial.
 func verifySuccessor(encoded []byte, known *proof.Membership) (*proof.Membership, error) {
 	reader := canon.NewReader(encoded)
 	checkpoint := proof.ReadCheckpoint(&reader)
@@ -87,9 +81,7 @@ func verifySuccessor(encoded []byte, known *proof.Membership) (*proof.Membership
 	for count := reader.ReadCount(len(proof.Signature{})); len(changes) < count && reader.Err() == nil; {
 		changes = append(changes, *proof.ReadConfigChange(&reader))
 	}
-	header, headerErr := proof.DecodeHeader(reader.ReadBytes())
-	headerProof := proof.HeaderProof{Header: header, LogPath: proof.ReadHashes(&reader)}
-	if err := errors.Join(headerErr, reader.Finish()); err != nil {
+	if err := reader.Err(); err != nil {
 		return nil, err
 	}
 	// A node changes its epoch only for an anchor.
@@ -102,11 +94,8 @@ func verifySuccessor(encoded []byte, known *proof.Membership) (*proof.Membership
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(checkpoint.Verify(membership), headerProof.Verify(checkpoint.Height, checkpoint.Root)); err != nil {
+	if err := checkpoint.Verify(membership); err != nil {
 		return nil, err
-	}
-	if last := &changes[len(changes)-1]; last.ProposalHash() != membership.GetQuorumHash() || last.Hash() != header.ConfigChangeHash {
-		return nil, proof.NewInvalidError("the batch at height=%d does not have the last change", header.Height)
 	}
 	return membership, nil
 }

@@ -27,17 +27,13 @@ func commitLogReplacement(t *testing.T, store *ledger.Store) {
 	ledgertest.CommitBatch(t, store, nil, []byte("genuine"))
 }
 
-func TestSignatureOfAnUnrecordedLogNodeProvesNoSuccessor(t *testing.T) {
+func TestUnrecordedReplacementProvesNoSuccessor(t *testing.T) {
 	store := ledgertest.OpenStore(t, prooftest.NewGenesis(1, 3, 1))
 	known := store.Membership().Latest()
 	change := approveLogReplacement(t, known)
-	approved, err := known.Apply(change)
-	require.NoError(t, err)
 	ledgertest.CommitBatch(t, store, nil, []byte("genuine"))
-	checkpoint, header := prooftest.SignCheckpoint(approved, store.Checkpoint().LogHead), store.LastHeader()
-	claim := proof.AppendHashes(canon.AppendBytes(change.Append(canon.AppendCount(checkpoint.Append(nil), 1)), header.Append(nil)), nil)
-	_, err = verifySuccessor(claim, known)
-	require.ErrorContains(t, err, "does not have the last change")
+	_, err := verifySuccessor(change.Append(canon.AppendCount(store.Checkpoint().Append(nil), 1)), known)
+	require.ErrorContains(t, err, "checkpoint at height=1")
 }
 
 func TestPrunedSiblingProvesTheSuccessorWithoutItsVerifier(t *testing.T) {
@@ -52,14 +48,11 @@ func TestPrunedSiblingProvesTheSuccessorWithoutItsVerifier(t *testing.T) {
 	for range 300 {
 		ledgertest.CommitBatch(t, store, nil, []byte("genuine"))
 	}
-	_, err = server.encodeSuccessor(quorumHash)
-	require.NoError(t, errors.Join(err, store.SyncRepairs()))
+	require.NoError(t, store.SyncRepairs())
 	require.NoError(t, store.Prune(200))
 	require.EqualValues(t, 199, store.PrunedHeight())
 
-	encoded, err := server.encodeSuccessor(quorumHash)
-	require.NoError(t, err)
-	_, err = verifySuccessor(encoded, store.Membership().At(1))
+	_, err = verifySuccessor(server.encodeSuccessor(quorumHash), store.Membership().At(1))
 	require.NoError(t, err)
 }
 

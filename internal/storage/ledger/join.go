@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/proof"
@@ -17,10 +16,6 @@ type JoinPoint struct {
 	Statement proof.QuorumStatement
 	history   *proof.MembershipHistory
 	base      base
-	// lastHeader is proven against Statement.
-	lastHeader proof.HeaderProof
-	// replacement is nil unless history replaces a log node.
-	replacement *replacementProof
 }
 
 // EncodeJoinPoint returns the join point at the end of a statement about this ledger.
@@ -62,9 +57,6 @@ func VerifyJoinPoint(genesis *proof.Genesis, encoded []byte) (*JoinPoint, error)
 		if headerErr != nil || err != nil || header.ConfigChangeHash != applied.Change.Hash() {
 			return nil, proof.NewInvalidError("the batch at height=%d does not have the claimed configuration change", applied.Height)
 		}
-		if applied.Change.Action.ReplaceLogNode != nil {
-			point.replacement = &replacementProof{proof.HeaderProof{Header: header, LogPath: path}, height}
-		}
 		if applied.Height == height {
 			lastChangeHash = header.ConfigChangeHash
 		}
@@ -80,19 +72,11 @@ func VerifyJoinPoint(genesis *proof.Genesis, encoded []byte) (*JoinPoint, error)
 		return nil, proof.NewInvalidError("the header and membership at height=%d do not match the statement with log root %s", height, root)
 	}
 	point.base = base{header, frontier}
-	// The path of a tree's last leaf is the cover of the earlier leaves, from right to left.
-	point.lastHeader = proof.HeaderProof{Header: header, LogPath: slices.Clone(cover)}
-	slices.Reverse(point.lastHeader.LogPath)
 	return point, nil
 }
 
 // GetMembership returns the membership that follows the statement.
 func (point *JoinPoint) GetMembership() *proof.Membership { return point.history.Latest() }
-
-// ProveStatement returns the statement with every change before it, and the proof of its last header.
-func (point *JoinPoint) ProveStatement() (proof.StatementProof, proof.HeaderProof) {
-	return point.history.ProveMembership(point.Statement), point.lastHeader
-}
 
 // CreateLedger atomically replaces the closed ledger in options.Directory with one whose batches are all pruned.
 func (point *JoinPoint) CreateLedger(options Options) error {
@@ -103,9 +87,6 @@ func (point *JoinPoint) CreateLedger(options Options) error {
 		err = errors.Join(
 			baseFormat.WriteFile(fileSystem, fileSystem.PathJoin(staging, baseFileName), point.base.encode()),
 			prunableSyncPointFormat.WriteFile(fileSystem, fileSystem.PathJoin(staging, syncPointFileName), encodedPoint))
-	}
-	if err == nil && point.replacement != nil {
-		err = replacementFormat.WriteFile(fileSystem, fileSystem.PathJoin(staging, replacementFileName), point.replacement.encode())
 	}
 	if err != nil {
 		return fmt.Errorf("create ledger %s: %w", staging, err)

@@ -60,9 +60,6 @@ func (store *Store) Prune(maxHeight proof.Height) error {
 	if !store.options.IsPrunable {
 		return errors.New("prune ledger: Options.IsPrunable is false")
 	}
-	if err := store.retainLogReplacement(store.PrunedHeight()); err != nil {
-		return err
-	}
 	point, err := store.readSyncPoint()
 	if err != nil {
 		return err
@@ -119,7 +116,7 @@ func (store *Store) moveBase(height proof.Height) error {
 	}
 	header, headerErr := store.ReadHeader(height)
 	frontier, err := merkle.LoadFrontier(store.tree, uint64(height))
-	if err := errors.Join(headerErr, err, store.retainLogReplacement(height)); err != nil {
+	if err := errors.Join(headerErr, err); err != nil {
 		return err
 	}
 	pruned := &base{header, frontier}

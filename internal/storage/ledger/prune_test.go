@@ -171,8 +171,6 @@ func TestLedgerStartsAtAJoinPoint(t *testing.T) {
 	for _, height := range []proof.Height{1, 49, 50, 51, 512, 777} {
 		point, err := ledger.VerifyJoinPoint(complete.genesis, complete.encodeJoinPoint(height))
 		require.NoError(t, err)
-		statement, lastHeader := point.ProveStatement()
-		require.NoError(t, lastHeader.Verify(statement.LastHeight, statement.LogRoot))
 		options := complete.getPrunedOptions(vfs.NewMem())
 		require.NoError(t, point.CreateLedger(options))
 		require.NoError(t, complete.openStore(options).Close())
