@@ -183,7 +183,7 @@ func (peer *malformedPeer) sendSubmissions(ctx context.Context, runtime *node.Ru
 	defer running.Wait()
 	running.Go(func() { _ = client.Run(ctx) })
 	for random := peer.newRandom(); notify.Sleep(ctx, 50*time.Millisecond) == nil; {
-		signedTime := proof.NewTimestamp(time.Now().Add(fault.DrawElement(random, []time.Duration{0, time.Hour, -time.Hour})))
+		signedTime := proof.NewTimestamp(runtime.Now().Add(fault.DrawElement(random, []time.Duration{0, time.Hour, -time.Hour})))
 		submission := proof.Submission{Node: runtime.Self.ID, Incarnation: 1, Sequence: random.Uint64N(3), SignedTime: signedTime, Probe: proof.Hash{byte(random.IntN(2))}}
 		for range random.IntN(3) {
 			submission.Transactions = append(submission.Transactions, proof.Transaction{

@@ -83,7 +83,7 @@ func (branch *Branch) AppendEmptyBatch() error {
 }
 
 func (branch *Branch) readClock() proof.Timestamp {
-	return proof.NewTimestamp(time.Now().Add(branch.clockOffset))
+	return proof.NewTimestamp(branch.service.readWallClock().Add(branch.clockOffset))
 }
 
 // advance orders the queued submissions, closes an idle interval and sends a heartbeat, each if due.

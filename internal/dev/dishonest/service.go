@@ -37,6 +37,8 @@ type Service struct {
 	group      *errgroup.Group
 	cancel     context.CancelFunc
 	payloads   payloadSet
+	// readWallClock is that of the first node's machine.
+	readWallClock func() time.Time
 
 	mutex    sync.Mutex
 	branches []*Branch
@@ -70,6 +72,7 @@ func StartWithConfigs(ctx context.Context, configs []nodeconfig.Config) (*Servic
 		return nil, errors.New("configs is empty")
 	}
 	service := &Service{logger: slog.New(slog.DiscardHandler), routes: map[string]*Branch{}, connections: map[*transport.Conn]*Branch{}}
+	service.readWallClock = configs[0].Machine.GetTime
 	for _, config := range configs {
 		identity, err := nodeconfig.LoadIdentity(config)
 		if err != nil {
