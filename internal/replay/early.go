@@ -62,15 +62,6 @@ func (prepared *Prepared) hasCommands() bool {
 	return slices.ContainsFunc(prepared.decoders, func(decoder *bodyDecoder) bool { return decoder.hasCommands })
 }
 
-// chooseWorkerCount returns the goroutines for one stage of a small batch, while there is no backlog. A second one costs some CPU time, which
-// pays only where clients wait for replay. Such a node offers early batches.
-func (batch *openBatch) chooseWorkerCount() int {
-	if batch.verdict == nil {
-		return 1
-	}
-	return 2
-}
-
 // hashResults shortens the commit of an executed batch that still waits for its checkpoint.
 func (stages *pipeline) hashResults(batch *openBatch) {
 	batch.isHashing = true

@@ -206,8 +206,6 @@ func (stages *pipeline) prepareBatch(open *openBatch) {
 	batch, workerCount := open.batch, stages.replayer.options.WorkerCount
 	if batch.Header.Height > stages.executing.height+1 {
 		workerCount = 1
-	} else if len(batch.TransactionHashes) < 2*minTransactionsPerWorker {
-		workerCount = min(workerCount, open.chooseWorkerCount())
 	}
 	open.hasBegunPreparing = true
 	stages.unlockAndShareWork()
@@ -228,9 +226,6 @@ func (stages *pipeline) executeBatch() {
 func (stages *pipeline) commitBatch() {
 	batch, hasFailed := stages.getBatch(&stages.committing), stages.hasCommitFailed
 	stages.batches[stages.committing.height%maxPipelineLength] = nil
-	if stages.reading.height <= stages.committing.height+2 {
-		batch.writer.SetWorkerCount(min(stages.replayer.options.WorkerCount, batch.chooseWorkerCount()))
-	}
 	var err error
 	stages.runStage(&stages.committing, func() error {
 		if err = batch.commit(); err == nil && !hasFailed {

@@ -28,7 +28,7 @@ type rowRequester struct {
 }
 
 // prefetchRows continues in the background if it must wait for the disk.
-func (replayer *Replayer) prefetchRows(prepared *Prepared, workerCount int) {
+func (replayer *Replayer) prefetchRows(prepared *Prepared) {
 	prepared.prefetcher = replayer.store.NewPrefetcher()
 	requester := rowRequester{catalog: prepared.assumedCatalog, prefetcher: prepared.prefetcher, plans: &replayer.insertPlans}
 	oldestSnapshot := proof.Height(replayer.oldestSnapshot.Load())
@@ -46,7 +46,7 @@ func (replayer *Replayer) prefetchRows(prepared *Prepared, workerCount int) {
 		}
 		submission.requestCount = prepared.prefetcher.CountRequests()
 	}
-	uncached := prepared.prefetcher.LoadCachedRows(workerCount)
+	uncached := prepared.prefetcher.LoadCachedRows()
 	if len(uncached) == 0 {
 		replayer.speculator.addBatch(prepared)
 		return

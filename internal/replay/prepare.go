@@ -35,10 +35,11 @@ type Prepared struct {
 type bodyDecoder struct {
 	txbody.Decoder
 	rowResolver
-	submissions txbody.Slab[preparedSubmission]
-	bodies      txbody.Slab[preparedBody]
-	keyBytes    []byte
-	hasCommands bool
+	signatureChecks []proof.SignatureCheck
+	submissions     txbody.Slab[preparedSubmission]
+	bodies          txbody.Slab[preparedBody]
+	keyBytes        []byte
+	hasCommands     bool
 }
 
 type preparedSubmission struct {
@@ -62,8 +63,9 @@ type preparedBody struct {
 	firstTask int
 }
 
-// A goroutine gets at least about 0.15 ms of signatures, or 0.3 ms of decoding. Waking a thread costs about a tenth of that.
-const minSignaturesPerWorker, minTransactionsPerWorker = 32, 256
+// Each of these is about half a millisecond of work. That keeps a usual batch on
+// the calling goroutine, because waking a thread and moving the results to the executor's core cost more than they save.
+const minSubmissionsPerWorker, minTransactionsPerWorker = 64, 256
 
 // Prepare verifies the signatures of a batch, decodes its bodies and starts to prefetch its rows. membership is the one in force at
 // the batch's height. No result depends on the state that Prepare reads: it may run
@@ -76,79 +78,37 @@ func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Mem
 	startTime := time.Now()
 	prepared := &Prepared{Batch: batch, membership: membership}
 	prepared.assumedCatalog = replayer.store.Snapshot().Catalog()
-	decoderCount := max(1, min(workerCount, len(batch.Submissions), len(batch.TransactionHashes)/minTransactionsPerWorker))
+	var claimedCount atomic.Int64
+	// This counts submissions, not workers: on a busy node a worker may not start before all are done.
+	var pendingSubmissions sync.WaitGroup
+	pendingSubmissions.Add(len(batch.Submissions))
+	decoderCount := max(1, min(workerCount, len(batch.Submissions), max(len(batch.Submissions)/minSubmissionsPerWorker, len(batch.TransactionHashes)/minTransactionsPerWorker)))
+	groupLength := min(signature.GroupLength, 1+len(batch.Submissions)/decoderCount)
+	prepareSubmissions := func(decoder *bodyDecoder) {
+		for {
+			start := int(claimedCount.Add(int64(groupLength))) - groupLength
+			end := min(start+groupLength, len(batch.Submissions))
+			if start >= end {
+				return
+			}
+			prepared.prepareGroup(start, end, decoder, workerCount)
+			pendingSubmissions.Add(start - end)
+		}
+	}
 	prepared.decoders = make([]*bodyDecoder, decoderCount)
 	for i := range prepared.decoders {
 		prepared.decoders[i] = replayer.decoderPool.Get().(*bodyDecoder)
 		prepared.decoders[i].Rules = batch.Header.Rules()
 	}
 	prepared.submissions = prepared.decoders[0].submissions.Allocate(len(batch.Submissions))
-	// Nothing needs a signature's verdict before the execution, so other goroutines find them meanwhile.
-	isSigned := make([]bool, len(batch.Submissions))
-	verifications := newSharedTasks(len(batch.Submissions), signature.GroupLength)
-	verifySignatures := func() {
-		verifications.run(func(start, end int) { prepared.verifySignatures(start, isSigned[start:end]) })
-	}
-	for range min(workerCount-1, len(batch.Submissions)/minSignaturesPerWorker) {
-		go verifySignatures()
-	}
-	decodings := newSharedTasks(len(batch.Submissions), 1+len(batch.Submissions)/(4*decoderCount))
-	decodeSubmissions := func(decoder *bodyDecoder) {
-		decodings.run(func(start, end int) { prepared.decodeSubmissions(start, end, decoder, workerCount) })
-	}
 	for _, decoder := range prepared.decoders[1:] {
-		go decodeSubmissions(decoder)
+		go prepareSubmissions(decoder)
 	}
-	decodeSubmissions(prepared.decoders[0])
-	decodings.pending.Wait()
-	replayer.prefetchRows(prepared, workerCount)
-	verifySignatures()
-	verifications.pending.Wait()
-	for i := range prepared.submissions {
-		if !isSigned[i] {
-			prepared.submissions[i].status = RejectedSignature
-		}
-	}
+	prepareSubmissions(prepared.decoders[0])
+	pendingSubmissions.Wait()
+	replayer.prefetchRows(prepared)
 	prepared.duration = time.Since(startTime)
 	return prepared
-}
-
-// sharedTasks divides a range of indexes among any goroutines that call run.
-type sharedTasks struct {
-	count, groupLength int
-	claimedCount       atomic.Int64
-	// pending counts indexes, not goroutines: on a busy node one may not start before all are done.
-	pending sync.WaitGroup
-}
-
-func newSharedTasks(count, groupLength int) *sharedTasks {
-	tasks := &sharedTasks{count: count, groupLength: groupLength}
-	tasks.pending.Add(count)
-	return tasks
-}
-
-func (tasks *sharedTasks) run(runGroup func(start, end int)) {
-	for {
-		start := int(tasks.claimedCount.Add(int64(tasks.groupLength))) - tasks.groupLength
-		end := min(start+tasks.groupLength, tasks.count)
-		if start >= end {
-			return
-		}
-		runGroup(start, end)
-		tasks.pending.Add(start - end)
-	}
-}
-
-var signatureCheckPool = sync.Pool{New: func() any { return new([signature.GroupLength]proof.SignatureCheck) }}
-
-// verifySignatures sets isSigned for up to signature.GroupLength submissions from start on.
-func (prepared *Prepared) verifySignatures(start int, isSigned []bool) {
-	buffer := signatureCheckPool.Get().(*[signature.GroupLength]proof.SignatureCheck)
-	defer signatureCheckPool.Put(buffer)
-	checks := proof.VerifySubmissions(buffer[:], prepared.membership, prepared.Batch.Submissions[start:][:len(isSigned)])
-	for i := range checks {
-		isSigned[i] = checks[i].IsValid
-	}
 }
 
 // releaseBodies recycles the memory of a batch that has been executed, unless speculation still reads it.
@@ -167,11 +127,12 @@ func (replayer *Replayer) releaseBodies(prepared *Prepared) {
 	prepared.submissions, prepared.decoders, prepared.prefetcher = nil, nil, nil
 }
 
-// decodeSubmissions prepares the submissions [start, end), as if their signatures were valid.
-func (prepared *Prepared) decodeSubmissions(start, end int, decoder *bodyDecoder, workerCount int) {
+// prepareGroup prepares the submissions [start, end).
+func (prepared *Prepared) prepareGroup(start, end int, decoder *bodyDecoder, workerCount int) {
+	decoder.signatureChecks = proof.VerifySubmissions(decoder.signatureChecks, prepared.membership, prepared.Batch.Submissions[start:end])
 	for i := start; i < end; i++ {
 		submission := &prepared.submissions[i]
-		*submission = prepareSubmission(&prepared.Batch.Submissions[i], prepared.membership, decoder)
+		*submission = prepareSubmission(&prepared.Batch.Submissions[i], decoder.signatureChecks[i-start].IsValid, prepared.membership, decoder)
 		for j := range submission.bodies {
 			if key := submission.Transactions[j].IdempotencyKey; len(key) > 0 {
 				submission.bodies[j].idempotencyKey = decoder.buildIdempotencyKey(submission.party.ID, key)
@@ -182,10 +143,12 @@ func (prepared *Prepared) decodeSubmissions(start, end int, decoder *bodyDecoder
 	}
 }
 
-func prepareSubmission(submission *proof.Submission, membership *proof.Membership, decoder *bodyDecoder) preparedSubmission {
+func prepareSubmission(submission *proof.Submission, hasValidSignature bool, membership *proof.Membership, decoder *bodyDecoder) preparedSubmission {
 	prepared := preparedSubmission{Submission: submission}
 	node, _ := membership.FindNode(submission.Node)
 	switch {
+	case !hasValidSignature:
+		prepared.status = RejectedSignature
 	case node.Role != proof.RoleReplica && len(submission.Transactions) > 0:
 		prepared.status = RejectedRole
 	case submission.CheckLimits(membership.Limits) != nil:

@@ -48,19 +48,10 @@ func (prefetcher *Prefetcher) Request(id table.ID, key []byte, hint Hint) {
 // CountRequests returns the number of distinct keys so far, which is the index of the next one.
 func (prefetcher *Prefetcher) CountRequests() int { return len(prefetcher.slots.slots) }
 
-// LoadCachedRows performs the queued lookups that need no I/O, on about workerCount goroutines, and returns the indexes of the others.
-func (prefetcher *Prefetcher) LoadCachedRows(workerCount int) (remaining []int) {
-	// A chunk takes about 0.15 ms.
-	const chunkLength = 4 * cpucache.GroupLength
+// LoadCachedRows performs the queued lookups that need no I/O, and returns the indexes of the others.
+func (prefetcher *Prefetcher) LoadCachedRows() (remaining []int) {
 	slots := prefetcher.slots.slots
-	loader, chunkCount := slotLoader{store: prefetcher.store, base: prefetcher.base, isCacheOnly: true}, (len(slots)+chunkLength-1)/chunkLength
-	if workerCount = min(workerCount, chunkCount/2); workerCount <= 1 || len(slots) >= 2*minLoadChunkLength {
-		_ = loader.loadSlots(slots, maxEarlyPrefetchBytes)
-	} else {
-		_ = runTasks(chunkCount, workerCount, true, func(index int) error {
-			return loader.loadChunk(slots[index*chunkLength:min((index+1)*chunkLength, len(slots))], maxEarlyPrefetchBytes/int64(chunkCount))
-		})
-	}
+	_ = slotLoader{store: prefetcher.store, base: prefetcher.base, isCacheOnly: true}.loadSlots(slots, maxEarlyPrefetchBytes)
 	for index := range slots {
 		if !slots[index].isLoaded {
 			remaining = append(remaining, index)

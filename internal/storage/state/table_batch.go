@@ -132,38 +132,31 @@ func (batch *tableBatch) addWrite() *queuedWrite {
 	return &batch.writes[len(batch.writes)-1]
 }
 
-// applyWrites applies the queued writes, under Store.writeMutex. Different tables may do so concurrently. Without
-// needsHashing, the caller calls hashWrites, which may overlap. finishWrites must follow both.
-func (batch *tableBatch) applyWrites(needsHashing bool) error {
+// applyWrites applies the queued writes, under Store.writeMutex. Different tables may do so concurrently.
+func (batch *tableBatch) applyWrites() error {
 	err := batch.updateLargestKey()
 	if err == nil {
-		err = batch.applySegments(needsHashing)
+		err = batch.applySegments()
 	}
+	if err == nil {
+		err = batch.table.log.AppendSubtrees(batch.hashes.subtreeRoots)
+	}
+	batch.hashes.isComputed = false
 	batch.addedBytes += batch.primary.finishEntries() + batch.secondary.finishEntries()
 	if err != nil {
 		return fmt.Errorf("write table=%d: %w", batch.table.id, err)
 	}
-	return nil
-}
-
-// finishWrites extends the version tree, and empties the queue.
-func (batch *tableBatch) finishWrites() error {
 	clear(batch.writes)
 	batch.writes = batch.writes[:0]
-	if err := batch.table.log.AppendSubtrees(batch.hashes.subtreeRoots); err != nil {
-		return fmt.Errorf("write table=%d: %w", batch.table.id, err)
-	}
 	return nil
 }
 
 // applySegments appends each record before its index entries, because readers follow those as soon as they
 // exist. In a bulk write, other goroutines index each segment while the next one is appended.
-func (batch *tableBatch) applySegments(needsHashing bool) (err error) {
+func (batch *tableBatch) applySegments() (err error) {
 	const segmentLength, minSegmentCount = 256, 8
 	if len(batch.writes) < segmentLength*minSegmentCount {
-		if needsHashing {
-			hashWrites(batch)
-		}
+		batch.finishHashing()
 		if err := batch.appendVersions(batch.writes); err != nil {
 			return err
 		}
@@ -177,12 +170,10 @@ func (batch *tableBatch) applySegments(needsHashing bool) (err error) {
 	queues := make([]chan []queuedWrite, shardCount+1) // The last one is for the primary index.
 	var indexing errgroup.Group
 	var addedBytes atomic.Int64
-	if needsHashing {
-		indexing.Go(func() error {
-			hashWrites(batch)
-			return nil
-		})
-	}
+	indexing.Go(func() error {
+		batch.finishHashing()
+		return nil
+	})
 	for shard := range queues {
 		queues[shard] = make(chan []queuedWrite, 1+len(batch.writes)/segmentLength)
 		indexing.Go(func() error {
@@ -212,6 +203,12 @@ func (batch *tableBatch) applySegments(needsHashing bool) (err error) {
 	indexingErr := indexing.Wait()
 	batch.addedBytes += int(addedBytes.Load())
 	return cmp.Or(err, indexingErr)
+}
+
+func (batch *tableBatch) finishHashing() {
+	if !batch.hashes.isComputed {
+		hashWrites(batch)
+	}
 }
 
 func (batch *tableBatch) updateLargestKey() error {

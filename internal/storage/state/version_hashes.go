@@ -14,6 +14,7 @@ const maxJointWriteCount = 2048
 
 // versionHashes holds what can be hashed of a table's queued writes without its version log.
 type versionHashes struct {
+	isComputed bool
 	firstIndex uint64
 	leaves     []proof.Hash
 	// subtreeRoots follows recordlog.ListSubtrees.
@@ -46,7 +47,7 @@ func hashWrites(batches ...*tableBatch) {
 	queue.Flush()
 	for _, batch := range batches {
 		hashes := &batch.hashes
-		hashes.subtreeRoots = slices.Grow(hashes.subtreeRoots[:0], len(hashes.leaves))
+		hashes.subtreeRoots, hashes.isComputed = slices.Grow(hashes.subtreeRoots[:0], len(hashes.leaves)), true
 		leaves := hashes.leaves
 		for width := range recordlog.ListSubtrees(hashes.firstIndex, len(leaves)) {
 			hashes.subtreeRoots = append(hashes.subtreeRoots, proof.Hash{})

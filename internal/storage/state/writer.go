@@ -45,8 +45,7 @@ type Writer struct {
 	base           *Snapshot
 	previous       []*batchBuffers
 	recentTables   [16]recentTable
-	idleIterator   *Iterator // May be nil.
-	workerCount    int
+	idleIterator   *Iterator    // May be nil.
 	waitForVerdict func() error // Set for a tentative batch.
 
 	hasWritten, holdsWriteMutex, isSealed, hasHashedResults bool
@@ -131,9 +130,6 @@ func (writer *Writer) Catalog() *catalog.Catalog { return writer.catalog }
 
 // SetCatalog sets the catalog of the next snapshot. It must match the rows of the system tables.
 func (writer *Writer) SetCatalog(changed *catalog.Catalog) { writer.catalog = changed }
-
-// SetWorkerCount lets Commit use that many goroutines even for a small batch, which takes more CPU time but ends sooner.
-func (writer *Writer) SetWorkerCount(count int) { writer.workerCount = count }
 
 // Put appends a version, which only Rewind can undo. The slices of write must stay unchanged until this batch,
 // and each one that begins before its Commit, has ended. The secondary indexes of schema, which may be nil,
@@ -224,7 +220,10 @@ func (writer *Writer) Commit(outcomes []proof.Outcome) (Result, error) {
 func (writer *Writer) commitBatch(outcomes []proof.Outcome, expectedLeaf *proof.ResultLeaf) (Result, error) {
 	store := writer.store
 	writer.Seal()
-	snapshot, err := writer.buildSnapshot(outcomes)
+	if !writer.hasHashedResults {
+		writer.HashResults(outcomes)
+	}
+	snapshot, err := writer.buildSnapshot()
 	if err == nil {
 		err = writer.appendResult(snapshot, outcomes)
 	}
@@ -245,15 +244,26 @@ func (writer *Writer) commitBatch(outcomes []proof.Outcome, expectedLeaf *proof.
 }
 
 // buildSnapshot applies the queued writes and lists the changed tables in writer.buffers.record.
-func (writer *Writer) buildSnapshot(outcomes []proof.Outcome) (*Snapshot, error) {
+func (writer *Writer) buildSnapshot() (*Snapshot, error) {
 	store, used := writer.store, writer.buffers.usedTables
 	if err := writer.WaitForPrevious(); err != nil {
 		return nil, err
 	}
 	slices.SortFunc(used, func(left, right *tableBatch) int { return cmp.Compare(left.table.id, right.table.id) })
-	if err := cmp.Or(writer.applyWrites(outcomes), store.Err()); err != nil {
+	writeCount := writer.buffers.countWrites()
+	err := runTasks(len(used), min(runtime.GOMAXPROCS(0), 1+2*writeCount/maxJointWriteCount), writeCount > maxJointWriteCount, func(index int) error {
+		return used[index].applyWrites()
+	})
+	if err := cmp.Or(store.Err(), err); err != nil {
 		return nil, err
 	}
+	bitmaps := writer.buffers.bitmaps[:0]
+	for _, batch := range used {
+		bitmaps = append(bitmaps, batch.table.bitmap)
+	}
+	bitmap.RehashTrees(bitmaps...)
+	writer.buffers.bitmaps = bitmaps
+
 	snapshot := &Snapshot{height: writer.height, catalog: writer.catalog, tables: slices.Clone(store.Snapshot().tables), superseded: make(chan struct{})}
 	writer.buffers.record.tables = writer.buffers.record.tables[:0]
 	for _, batch := range used {
@@ -270,31 +280,6 @@ func (writer *Writer) buildSnapshot(outcomes []proof.Outcome) (*Snapshot, error)
 		}
 	}
 	return snapshot, nil
-}
-
-// applyWrites runs one task for each table, and one that hashes.
-func (writer *Writer) applyWrites(outcomes []proof.Outcome) error {
-	const minWritesPerWorker = 96
-	used, writeCount := writer.buffers.usedTables, writer.buffers.countWrites()
-	workerCount := max(min(writer.workerCount, writeCount/minWritesPerWorker), min(runtime.GOMAXPROCS(0), 1+2*writeCount/maxJointWriteCount))
-	err := runTasks(1+len(used), workerCount, workerCount > 1, func(index int) error {
-		if index > 0 {
-			return used[index-1].applyWrites(writeCount > maxJointWriteCount)
-		} else if !writer.hasHashedResults {
-			writer.HashResults(outcomes)
-		}
-		return nil
-	})
-	bitmaps := writer.buffers.bitmaps[:0]
-	for _, batch := range used {
-		if bitmaps = append(bitmaps, batch.table.bitmap); err == nil {
-			err = batch.finishWrites()
-		}
-	}
-	if writer.buffers.bitmaps = bitmaps; err == nil {
-		bitmap.RehashTrees(bitmaps...)
-	}
-	return err
 }
 
 // appendResult appends the table's tableResult for the batch that is being committed.

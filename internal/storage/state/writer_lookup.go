@@ -22,7 +22,6 @@ const (
 	maxSpeculativeLength = 16 << 10
 	// maxConcurrentReads applies to one batch or scan.
 	maxConcurrentReads = 64
-	minLoadChunkLength = 2048
 )
 
 // getSlot returns the slot of key, which is valid until the next call. A new one starts as a copy from
@@ -102,11 +101,11 @@ func (slot *keySlot) getSpace() lsm.Space {
 
 // loadSlots loads slots until it holds maxBytes. It divides those of a bulk write among the cores.
 func (loader slotLoader) loadSlots(slots []keySlot, maxBytes int64) error {
-	const maxChunkCount = 8
-	if len(slots) < 2*minLoadChunkLength {
+	const minChunkLength, maxChunkCount = 2048, 8
+	if len(slots) < 2*minChunkLength {
 		return loader.loadChunk(slots, maxBytes)
 	}
-	chunkCount := min(len(slots)/minLoadChunkLength, maxChunkCount, runtime.GOMAXPROCS(0))
+	chunkCount := min(len(slots)/minChunkLength, maxChunkCount, runtime.GOMAXPROCS(0))
 	return runTasks(chunkCount, chunkCount, true, func(index int) error {
 		return loader.loadChunk(slots[index*len(slots)/chunkCount:(index+1)*len(slots)/chunkCount], maxBytes/int64(chunkCount))
 	})
@@ -326,10 +325,7 @@ func (writer *Writer) openIterator(id table.ID, schema *table.Schema, bounds Ran
 	}
 	err := writer.WaitForPrevious()
 	if err == nil {
-		batch := writer.buffers.useTable(target)
-		if err = batch.applyWrites(true); err == nil {
-			err = batch.finishWrites()
-		}
+		err = writer.buffers.useTable(target).applyWrites()
 	}
 	if err != nil {
 		if !errors.Is(err, ErrDiscarded) {
