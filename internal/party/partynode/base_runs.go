@@ -153,7 +153,12 @@ func (partyNode *Node) serveBuiltRuns([]byte) ([]byte, error) {
 }
 
 // FetchBuiltRuns asks a replica node's verifier which base runs it has built and stored.
-func (partyNode *Node) FetchBuiltRuns() (runs []keyrun.BaseRun, _ error) {
-	err := partyNode.history.GetSource(verifierclient.HistoryBaseRuns).Call(nil, func(reply *canon.Reader) { runs = keyrun.ReadBaseRuns(reply) })
-	return runs, err
+func (partyNode *Node) FetchBuiltRuns() ([]keyrun.BaseRun, error) {
+	reply, err := partyNode.history.GetSource(verifierclient.HistoryBaseRuns)(nil)
+	if err != nil {
+		return nil, fmt.Errorf("ask the party's verifier for its base runs: %w", err)
+	}
+	reader := canon.NewReader(reply)
+	runs := keyrun.ReadBaseRuns(&reader)
+	return runs, reader.Finish()
 }

@@ -306,3 +306,38 @@ func FuzzManifest(f *testing.F) {
 		}
 	})
 }
+
+// Files whose runs could not move would keep the count above the limit, and all other runs would be rewritten without end.
+func TestSmallRunsOfEndedBasesShareFiles(t *testing.T) {
+	options := buildOptions(vfs.NewMem(), "index")
+	options.MovesToBase, options.SeparatesBases = func(space Space) bool { return space[0] > 0 }, true
+	db, err := Open(options)
+	require.NoError(t, err)
+	const spaceCount = maxSmallFileCount + 3
+	db.SetCurrentBase(1)
+	for number := range byte(spaceCount) {
+		require.NoError(t, db.Commit(0, func(writer *Writer) {
+			writer.SetBase(0)
+			writer.Set(Space{number}, nil, []byte{number})
+		}))
+	}
+	db.background.Wait()
+	require.LessOrEqual(t, len(db.current.Load().usedBytes), maxSmallFileCount)
+	require.Len(t, readModel(t, db), spaceCount)
+	require.NoError(t, db.Close())
+}
+
+// A VerifyProgress names a file by its number, and outlasts a restart.
+func TestFileNumberIsNotReusedAfterRestart(t *testing.T) {
+	disk := vfs.NewMem()
+	var numbers []uint64
+	for range 2 {
+		db, err := Open(buildOptions(disk, "index"))
+		require.NoError(t, err)
+		require.NoError(t, db.Commit(0, func(writer *Writer) { writer.Set(Space{1}, nil, []byte("value")) }))
+		numbers = append(numbers, db.current.Load().listFiles()[0].number)
+		require.NoError(t, db.DropSpaces([]Space{{1}}))
+		require.NoError(t, db.Close())
+	}
+	require.Greater(t, numbers[1], numbers[0])
+}

@@ -108,14 +108,15 @@ func (db *DB) listDueMerges(current *view, isMerging map[*storedRun]bool, maxByt
 			return mergeInput{space, runs, runs[0] == content.runs[0] && (staysLocal || lastBase == 0), !staysLocal && runs[0].base != lastBase}
 		}
 		for _, runs := range groups {
-			firstIdle, first := len(runs), len(runs)
+			firstIdle, first, maxMovedBytes := len(runs), len(runs), maxBytes
 			for firstIdle > 0 && !isMerging[runs[firstIdle-1]] {
 				firstIdle--
 			}
 			if whole := newInput(runs); staysLocal || runs[len(runs)-1].base >= currentBase || whole.crossesBases {
 				first -= selectMergedRuns(runs[firstIdle:], maxBytes, content.filter.seekCount.Load(), firstIdle == 0 && whole.includesOldest)
 			} else if len(groups) <= maxWaitingBases {
-				continue // A base run will soon replace these.
+				// A base run will soon replace these. Small files must still be emptied, or selectRewrittenFiles would select the others forever.
+				maxMovedBytes = min(maxBytes, smallFileBytes)
 			} else if firstIdle == 0 && len(runs) > 1 && whole.countBytes() <= maxBytes {
 				first = 0
 			}
@@ -123,7 +124,7 @@ func (db *DB) listDueMerges(current *view, isMerging map[*storedRun]bool, maxByt
 				inputs = append(inputs, newInput(runs[first:]))
 			}
 			for index, run := range runs[:first] {
-				if isRewritten[run.file] && !isMerging[run] && run.Length <= maxBytes {
+				if isRewritten[run.file] && !isMerging[run] && run.Length <= maxMovedBytes {
 					inputs = append(inputs, newInput(runs[index:index+1]))
 				}
 			}
