@@ -29,6 +29,7 @@ These were decided by analysis; only the chosen option was built.
 | An anchor's time starts the period | Only the time at which a ready node printed the history does | A recovery that is installed a month late says nothing about today's log keys |
 | A contradicted unconfirmed node discards its batches; a same-branch anchor stops a following one | Both roll back for an anchor, and only then | A node that discards by itself races with the retired log again. The rollback saves what it removes |
 | The anchor replaces the membership file | The file stays, to name an added key | Log nodes have no administration key, and released procedures use the file. An anchor outranks it |
+| A quorum of the node's members stops it | A majority of its administration keys | With 27 approvals of 40, a recovery would not have stopped the nodes whose abandoned branch had admitted a 41st party |
 | Version 4 only | Every version | Anchors are outside the ledger, so a network of version 3 gets the same procedure with `recover_fork`, and no old code stays |
 
 Handshakes carry the branch ID only between nodes of this release. The proof of a log node's successor stays, because a node with an old disk needs it to find the log,
@@ -42,4 +43,5 @@ A node that an anchor moves to a branch without its key rotation picks the earli
   its ledger on. A node is therefore not following until its ledger has the newest quorum change that it knows.
 - A statement's signers seemed the right test for "a quorum of my members". Retired administration keys can forge a chain that ends with today's keys and the forger's verifiers.
   The approvals of the change itself are counted instead.
+- That test first ran once, on receipt. A sole founder could then have stopped any node that was still catching up from the genesis file. It now runs again as the membership advances.
 - The shipped systemd units make the key's directory read-only. Hence the subdirectory `trust`, and a second copy in `data_dir` for units that lack it.

@@ -113,7 +113,7 @@ func (machine *Machine) IsConfirmed(now proof.Timestamp) bool {
 // isAwaitingQuorum exempts a recovery that an earlier release completed, because its nodes pass on no statement.
 func (machine *Machine) isAwaitingQuorum() bool {
 	change := machine.chain.FindBranchChange()
-	return change != nil && machine.record.Statement == nil && (change.Action.ChangeBranch != nil || machine.anchor != nil && machine.anchor.startsBranch())
+	return change != nil && machine.record.Statement == nil && (change.Action.ChangeBranch != nil || machine.anchor != nil && machine.anchor.CurrentAt == 0)
 }
 
 // hasKnownChanges is false for a ledger whose log keys the node may know to be retired, which a misled sibling can serve.

@@ -217,15 +217,29 @@ func TestBranchWithoutTheCurrentQuorumStopsNoNode(t *testing.T) {
 	unsigned := current.startBranch(100).countersign()
 	unsigned.Signatures = unsigned.Signatures[:1]
 	machine := startMachine(current, nil, anchor.Record{}, start)
-	for expected, statement := range map[string]*proof.StatementProof{"no quorum of the current": forged.countersign(), "at least 2 signatures": unsigned} {
+	for expected, statement := range map[string]*proof.StatementProof{"no majority of the current": forged.countersign(), "at least 2 signatures": unsigned} {
 		_, err := machine.AcceptStatement(statement)
 		require.ErrorContains(t, err, expected)
 	}
 	require.Equal(t, anchor.Following, machine.GetState(start))
 
-	// The same approvers are still a quorum after another party's removal, which the branch abandons.
-	machine = startMachine(founded.apply(start, proof.ConfigAction{RemoveParty: new(proof.PartyID(3))}), nil, anchor.Record{}, start)
+	// A node that is catching up resumes when it learns of the removal.
+	lagging := new(*founded)
+	machine = startMachine(lagging, nil, anchor.Record{}, start)
 	_, err := machine.AcceptStatement(forged.countersign())
+	require.NoError(t, err)
+	require.Equal(t, anchor.Stopped, machine.GetState(start))
+	*lagging = *current
+	machine.ObserveLedger(false, start)
+	require.Equal(t, anchor.Following, machine.GetState(start))
+
+	// The branch abandons an admission, after which its three approvers are no quorum.
+	admit := func(ledger *testLedger, id proof.PartyID) *testLedger {
+		return ledger.apply(start, proof.ConfigAction{AdmitParty: new(prooftest.NewParty(id, 10*proof.NodeID(id), 1))})
+	}
+	machine = startMachine(admit(admit(founded, 4), 5), nil, anchor.Record{}, start)
+	require.Equal(t, 4, machine.GetMembership().Quorum())
+	_, err = machine.AcceptStatement(admit(founded, 4).startBranch(100).countersign())
 	require.NoError(t, err)
 	require.Equal(t, anchor.Stopped, machine.GetState(start))
 }

@@ -16,8 +16,7 @@ type Record struct {
 	Changes []*proof.ConfigChange `json:"changes,omitempty"`
 	// Statement is a quorum statement of the branch of Changes, or nil.
 	Statement *proof.StatementProof `json:"statement,omitempty"`
-	// Conflicts lists the IDs of other branches that a quorum has countersigned.
-	Conflicts []proof.Hash `json:"conflicts,omitempty"`
+	Conflicts []Conflict            `json:"conflicts,omitempty"`
 }
 
 // Knowledge is what a node's files say about its branch.

@@ -38,45 +38,84 @@ func (machine *Machine) AcceptStatement(statement *proof.StatementProof) (isNew 
 		machine.record.Statement = statement
 		return true, nil
 	}
-	if machine.isDecided(branchID) || slices.Contains(machine.record.Conflicts, branchID) {
+	conflicts := machine.listConflicts()
+	if machine.isDecided(branchID) || slices.ContainsFunc(conflicts, func(known Conflict) bool { return known.BranchID == branchID }) {
 		return false, nil
 	}
-	if !machine.isApprovedByCurrentQuorum(signing, statement.KeyChanges) {
-		return false, fmt.Errorf("no quorum of the current administration keys approved the branch %s", branchID)
+	conflict, err := machine.newConflict(branchID, statement.KeyChanges)
+	switch {
+	case err != nil:
+		return false, err
+	case !conflict.HasAuthorityOver(machine.chain.Membership):
+		return false, fmt.Errorf("no majority of the current administration keys approved the branch %s", branchID)
+	case len(conflicts) == maxConflictCount:
+		return false, fmt.Errorf("the node has already stopped for %d branches", maxConflictCount)
 	}
-	machine.record.Conflicts = append(slices.Clip(machine.record.Conflicts), branchID)
+	machine.record.Conflicts = append(conflicts, conflict)
 	return true, nil
 }
 
-// isApprovedByCurrentQuorum reports whether the branch of signing, to which the verified changes lead, has the node's quorum
-// changes or the approvals of its current quorum. Otherwise former members or retired keys could stop every node.
-func (machine *Machine) isApprovedByCurrentQuorum(signing *proof.Membership, changes proof.KeyChanges) bool {
-	current := machine.chain.Membership
-	if signing.HasQuorumHash(current.GetQuorumHash()) {
-		return true
+// maxConflictCount bounds what retired keys can make a node store while it catches up.
+const maxConflictCount = 16
+
+// Conflict is another branch that a quorum of its own members has countersigned.
+type Conflict struct {
+	BranchID proof.Hash `json:"branch_id"`
+	// QuorumHashes is the quorum's chain of that branch, from the network ID on.
+	QuorumHashes []proof.Hash `json:"quorum_hashes"`
+	// ApproverKeys are the administration keys that approved the change of branch.
+	ApproverKeys []proof.PublicKey `json:"approver_keys"`
+}
+
+// newConflict takes the verified changes that lead to branchID.
+func (machine *Machine) newConflict(branchID proof.Hash, changes proof.KeyChanges) (Conflict, error) {
+	conflict := Conflict{BranchID: branchID, QuorumHashes: []proof.Hash{machine.trust.NetworkID()}}
+	for index, change := range changes {
+		if change.Action.SetPartyNodes != nil {
+			continue
+		}
+		if conflict.QuorumHashes = append(conflict.QuorumHashes, change.ProposalHash()); change.ProposalHash() != branchID {
+			continue
+		}
+		approving, err := machine.trust.ResolveKeys(changes[:index])
+		if err != nil {
+			return Conflict{}, err
+		}
+		for _, approval := range change.Approvals {
+			approver, _ := approving.FindParty(approval.Party)
+			conflict.ApproverKeys = append(conflict.ApproverKeys, approver.AdminKey)
+		}
 	}
-	index := slices.IndexFunc(changes, func(change proof.ConfigChange) bool { return change.ProposalHash() == signing.GetBranchID() })
-	approving, err := machine.trust.ResolveKeys(changes[:index])
-	if err != nil {
-		return false
-	}
+	return conflict, nil
+}
+
+// HasAuthorityOver reports whether the branch has the newest quorum change of current, or the approvals of most of its parties. Otherwise former
+// members or retired keys could stop every node. A quorum would be too many for a branch that abandons an admission.
+// A node that is catching up learns of their retirement later, so it asks again each time.
+func (conflict Conflict) HasAuthorityOver(current *proof.Membership) bool {
 	approvalCount := 0
 	for _, party := range current.Parties {
-		if slices.ContainsFunc(changes[index].Approvals, func(approval proof.Approval) bool {
-			approver, _ := approving.FindParty(approval.Party)
-			return approver.AdminKey == party.AdminKey
-		}) {
+		if slices.Contains(conflict.ApproverKeys, party.AdminKey) {
 			approvalCount++
 		}
 	}
-	return approvalCount >= current.Quorum()
+	return 2*approvalCount > len(current.Parties) || slices.Contains(conflict.QuorumHashes, current.GetQuorumHash())
 }
 
 func (machine *Machine) isDecided(branchID proof.Hash) bool {
 	return machine.chain.Membership.DescendsFrom(branchID) || machine.anchor != nil && slices.Contains(machine.anchor.Abandoned, branchID)
 }
 
+func (machine *Machine) listConflicts() []Conflict {
+	return slices.DeleteFunc(slices.Clone(machine.record.Conflicts), func(conflict Conflict) bool {
+		return machine.isDecided(conflict.BranchID) || !conflict.HasAuthorityOver(machine.chain.Membership)
+	})
+}
+
 // ListConflicts returns the IDs of the countersigned branches on which the operator has not decided.
-func (machine *Machine) ListConflicts() []proof.Hash {
-	return slices.DeleteFunc(slices.Clone(machine.record.Conflicts), machine.isDecided)
+func (machine *Machine) ListConflicts() (branchIDs []proof.Hash) {
+	for _, conflict := range machine.listConflicts() {
+		branchIDs = append(branchIDs, conflict.BranchID)
+	}
+	return branchIDs
 }

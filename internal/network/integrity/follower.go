@@ -127,8 +127,7 @@ func (follower *Follower) storeRecord() {
 	record, stored := follower.machine.GetRecord(), &follower.stored
 	extension := record.TrustedUntil.Time().Sub(stored.TrustedUntil.Time()).Abs()
 	if !follower.isStoreRequired && extension < anchor.GetTrustPeriod(follower.machine.GetMembership())/storedPeriodFraction &&
-		len(record.Changes) == len(stored.Changes) && len(record.Conflicts) == len(stored.Conflicts) &&
-		record.Statement == stored.Statement && record.AnchorIssuedAt == stored.AnchorIssuedAt {
+		len(record.Changes) == len(stored.Changes) && record.AnchorIssuedAt == stored.AnchorIssuedAt {
 		return
 	}
 	record.Revision = stored.Revision + 1
@@ -282,6 +281,7 @@ func (follower *Follower) acceptStatement(statement *proof.StatementProof) error
 	if isNew, err := follower.machine.AcceptStatement(statement); !isNew {
 		return err
 	}
+	follower.isStoreRequired = true
 	follower.publishView()
 	follower.storeRecord()
 	return follower.offerDocument(noticeStatement, statement)

@@ -147,8 +147,10 @@ func listAbandoned(knowledge anchor.Knowledge, chosen *proof.Membership, consent
 		}
 	}
 	const countersigned = "a quorum has countersigned the branch %s"
-	for _, branchID := range knowledge.Record.Conflicts {
-		requireConsent(branchID, countersigned)
+	for _, conflict := range knowledge.Record.Conflicts {
+		if conflict.HasAuthorityOver(known) {
+			requireConsent(conflict.BranchID, countersigned)
+		}
 	}
 	switch {
 	case known.GetBranchID() == chosen.GetBranchID():
