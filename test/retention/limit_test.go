@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -164,7 +165,13 @@ func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 
 	n.replaceDisk(prunedSibling)
 	n.StartNodes(prunedSibling)
+	log, err := os.ReadFile(n.GetNode(prunedSibling).LogFile)
+	require.NoError(t, err)
+	require.Regexp(t, `"base_run_count":[1-9]`, string(log))
 	n.requireEqualDocuments(prunedSibling, earlyHeight)
+	n.replaceDisk(ownVerifier)
+	n.StartNodes(ownVerifier)
+	n.requireEqualDocuments(prunedNode, earlyHeight)
 	n.requireLimits()
 	appliedHeight := n.WaitForStatus(prunedNode, func(httpapi.Status) bool { return true }).Height
 	n.WaitForStatus(ownVerifier, func(status httpapi.Status) bool { return status.QuorumHeight >= appliedHeight })

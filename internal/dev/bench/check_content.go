@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -15,6 +16,8 @@ import (
 const (
 	parallelQueryCount = 12
 	scanSplitCount     = 8
+	// From minLargeRowCount rows on, a table may exceed a node's cache of archived rows.
+	minLargeRowCount = 5_000_000
 )
 
 // runQueryTasks calls run for each index below taskCount, in parallel, on connections to dsns[index % len(dsns)].
@@ -59,6 +62,42 @@ func (b *Benchmark) listKeyRanges(table tableID) []string {
 	return conditions
 }
 
+// listRowSources returns what follows FROM in queries that together return each row of table once.
+func (b *Benchmark) listRowSources(ctx context.Context, dsns []string, table tableID) (sources []string, _ error) {
+	name := b.distributions.tables[table].name
+	if table == shipmentEvents && b.target.isVinterDB && b.options.RowCount >= minLargeRowCount {
+		return listChangeSources(ctx, dsns, name)
+	}
+	for _, condition := range b.listKeyRanges(table) {
+		sources = append(sources, name+" WHERE "+condition)
+	}
+	return sources, nil
+}
+
+// listChangeSources reads a table whose rows never change in the order of their insertion. In the order of a random key, each row that
+// a node has evicted would take a request to its archive.
+func listChangeSources(ctx context.Context, dsns []string, name string) (sources []string, _ error) {
+	const partCount = 8 * scanSplitCount
+	firstHeight, lastHeight := int64(1), int64(math.MaxInt64)
+	for _, dsn := range dsns {
+		conn, err := dialForMaintenance(ctx, dsn)
+		if err != nil {
+			return nil, err
+		}
+		// The history of an unused key has the operations on the table, such as its replacement by this run.
+		query := "SELECT COALESCE(MAX(ledger_height), 1), LEDGER_HEIGHT() FROM LEDGER_HISTORY('" + name + "', x'00000000000000000000000000000000') WHERE ledger_operation = 'create_table'"
+		_, err = conn.Query(query, func(row *sqlclient.Row) { firstHeight, lastHeight = row.Int(0), min(lastHeight, row.Int(1)) })
+		if conn.Close(); err != nil {
+			return nil, err
+		}
+	}
+	const format = "LEDGER_CHANGES('%s', %s) WHERE id IS NOT NULL"
+	for step := (lastHeight-firstHeight)/partCount + 1; firstHeight+step <= lastHeight; firstHeight += step {
+		sources = append(sources, fmt.Sprintf(format, name, fmt.Sprint(firstHeight, ", ", firstHeight+step-1)))
+	}
+	return append(sources, fmt.Sprintf(format, name, fmt.Sprint(firstHeight))), nil
+}
+
 // readContent streams every row to the client, so that the checks do not depend on the server's aggregates.
 func (b *Benchmark) readContent(ctx context.Context, dsns []string) (content, error) {
 	actual := newContent()
@@ -82,9 +121,13 @@ func (b *Benchmark) readContent(ctx context.Context, dsns []string) (content, er
 		if b.options.UseProduction && (table == offers || table == contracts) {
 			continue
 		}
-		for _, condition := range b.listKeyRanges(table) {
+		sources, err := b.listRowSources(ctx, dsns, table)
+		if err != nil {
+			return actual, err
+		}
+		for _, source := range sources {
 			tasks = append(tasks, func(conn *sqlclient.Conn) (int, error) {
-				summary, goods, err := b.summarizeRows(conn, table, condition)
+				summary, goods, err := b.summarizeRows(conn, table, source)
 				mutex.Lock()
 				defer mutex.Unlock()
 				actual.addRows(table, summary, goods)
@@ -109,10 +152,11 @@ func (c *content) addRows(table tableID, summary rowSummary, goods map[goodsKey]
 	}
 }
 
-func (b *Benchmark) summarizeRows(conn *sqlclient.Conn, table tableID, condition string) (summary rowSummary, goods map[goodsKey]goodsTotal, err error) {
+// summarizeRows takes what follows FROM.
+func (b *Benchmark) summarizeRows(conn *sqlclient.Conn, table tableID, source string) (summary rowSummary, goods map[goodsKey]goodsTotal, err error) {
 	definition := &b.distributions.tables[table]
 	goods = map[goodsKey]goodsTotal{}
-	_, err = conn.Query(fmt.Sprintf("SELECT %s FROM %s WHERE %s", definition.columns, definition.name, condition), func(row *sqlclient.Row) {
+	_, err = conn.Query(fmt.Sprintf("SELECT %s FROM %s", definition.columns, source), func(row *sqlclient.Row) {
 		summary.add(rowSummary{1, definition.hashRow(row.Values())})
 		key := goodsKey{table: table}
 		if definition.hasStatus {

@@ -143,7 +143,7 @@ func (b *Benchmark) summarizeConfidentialRows(ctx context.Context, dsns []string
 	dsns = b.listPartyDSNs(dsns)
 	return b.runQueryTasks(ctx, "confidential rows", dsns, len(confidentialTables)*len(dsns), func(index int, conn *sqlclient.Conn) error {
 		confidential := confidentialTables[index/len(dsns)]
-		summary, goods, err := b.summarizeRows(conn, confidential.table, selectColumn(confidential)+" = CURRENT_PARTY()")
+		summary, goods, err := b.summarizeRows(conn, confidential.table, b.distributions.tables[confidential.table].name+" WHERE "+selectColumn(confidential)+" = CURRENT_PARTY()")
 		mutex.Lock()
 		defer mutex.Unlock()
 		actual.addRows(confidential.table, summary, goods)

@@ -12,7 +12,7 @@ import (
 func (runtime *Runtime) MaintainArchive(ctx context.Context) error {
 	const cleanupInterval = 24 * time.Hour
 	runtime.RegisterGauge("archive_failing", "1 while sealed history cannot be moved to the archive or read from it.", func() float64 { return convertBool(runtime.Archive.IsFailing()) })
-	for cleanupTime := (time.Time{}); ; {
+	for cleanupTime, clearTime := (time.Time{}), (time.Time{}); ; {
 		if err := notify.Sleep(ctx, runtime.ChoosePassInterval()); err != nil {
 			return err
 		}
@@ -22,7 +22,10 @@ func (runtime *Runtime) MaintainArchive(ctx context.Context) error {
 				runtime.Logger.Warn("remove unused archive objects", "error", err)
 			}
 		}
-		runtime.Archive.ClearSealedCache() // Otherwise the scrub of a small archive would never read it.
+		if time.Since(clearTime) >= runtime.Retention.ChoosePassInterval() {
+			clearTime = time.Now()
+			runtime.Archive.ClearSealedCache() // Otherwise the scrub of a small archive would never read it.
+		}
 		wasFailing := runtime.Archive.IsFailing()
 		if err := runtime.Archive.Upload(ctx); err != nil && !wasFailing && ctx.Err() == nil {
 			runtime.Logger.Error("the archive is failing; history that it has not accepted stays on the local disk", "error", explainReadOnlyPath(err))

@@ -33,6 +33,13 @@ func (client Client) Join(ctx context.Context, options state.Options, target Tar
 	_, rowCount := countVersionsAndRows(store.Snapshot())
 	client.Logger.Info("fetched the live versions", "height", store.BaseHeight(), "row_count", rowCount, "base_run_count", len(store.BaseRuns().ListActive()))
 	defer store.SuspendPacing()()
+	shrinker, waitForSpace := state.Shrinker{Store: store}, client.WaitForSpace
+	client.WaitForSpace = func(ctx context.Context) error {
+		if err := shrinker.AddBytes(ctx, streamBufferBytes); err != nil || waitForSpace == nil {
+			return err
+		}
+		return waitForSpace(ctx)
+	}
 	err = client.TransferState(ctx, store, target)
 	if err == nil {
 		err = checkJoinedState(store)

@@ -78,7 +78,7 @@ func openCopy(ctx context.Context, source *state.Store, options state.Options, h
 
 func copyHeights(ctx context.Context, source, destination *state.Store, lastHeight proof.Height) error {
 	var exported []byte
-	var addedBytes uint64
+	shrinker := state.Shrinker{Store: destination}
 	for height := destination.Height() + 1; height <= lastHeight; height++ {
 		leaf, err := source.ReadResultLeaf(height)
 		if err == nil {
@@ -87,8 +87,8 @@ func copyHeights(ctx context.Context, source, destination *state.Store, lastHeig
 		if err == nil {
 			err = destination.ImportHeight(exported, leaf.Hash())
 		}
-		if addedBytes += uint64(len(exported)); err == nil {
-			err = destination.ShrinkIfLarge(ctx, &addedBytes)
+		if err == nil {
+			err = shrinker.AddBytes(ctx, len(exported))
 		}
 		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err

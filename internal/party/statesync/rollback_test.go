@@ -46,7 +46,7 @@ func TestRollbackOfAnEvictedStoreReusesItsObjects(t *testing.T) {
 	store, model := statetest.OpenWithOptions(t, options), statetest.NewModel(t, 1)
 	model.WindowLength = 20
 	model.ApplyBatches(store, 2000)
-	require.NoError(t, store.ShrinkIfLarge(t.Context(), new(options.MaxLocalBytes)))
+	require.NoError(t, new(state.Shrinker{Store: store}).AddBytes(t.Context(), 1<<20))
 	require.NoError(t, errors.Join(store.Evict(store.Height(), true), store.Close()))
 
 	require.NoError(t, RollBackState(t.Context(), options, 1900))

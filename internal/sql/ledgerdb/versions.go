@@ -23,6 +23,9 @@ import (
 // firstStoredOrdinal is the number of columns that precede those of the table.
 const firstStoredOrdinal = 6
 
+// The columns [firstOriginOrdinal, endOriginOrdinal) come from the batch of a change.
+const firstOriginOrdinal, endOriginOrdinal = 2, 5
+
 // describeVersionColumns returns the columns of the rows that emitChange builds.
 func describeVersionColumns(output *table.Schema) []table.Column {
 	columns := []table.Column{
@@ -127,6 +130,9 @@ func (reader *versionReader) readChanges(request *plan.VirtualRequest) (err erro
 }
 
 func (reader *versionReader) readOrigin(change history.Change) (history.Origin, error) {
+	if !slices.Contains(reader.isRead[firstOriginOrdinal:endOriginOrdinal], true) { // Its batch may be in an archive.
+		return history.Origin{}, nil
+	}
 	read := func() (history.Origin, error) { return reader.origins.ReadOrigin(&change) }
 	if change.IsRowChange() && change.Height > reader.Ledger().PrunedHeight() {
 		return read()

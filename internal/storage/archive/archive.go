@@ -37,8 +37,8 @@ const (
 	markerName    = "vinterdb-archive"
 	markerContent = "Sealed VinterDB history. Do not change or delete these objects.\n"
 
-	defaultCacheBytes = 64 << 20
-	sealedCacheBytes  = 32 << 20
+	defaultCacheBytes   = 64 << 20
+	minSealedCacheBytes = 64 << 20
 	// indexCacheBytes holds the indexes of 130 million frames. Two billion rows and their index entries have about 100 million.
 	indexCacheBytes = 512 << 20
 	maxPrefetches   = 32
@@ -93,7 +93,7 @@ type Archive struct {
 func New(options Options) (*Archive, error) {
 	archive := &Archive{
 		options: options, local: directoryStore{options.FS, options.Directory},
-		frames: newByteCache(cmp.Or(options.CacheBytes, defaultCacheBytes)), indexes: newByteCache(indexCacheBytes), sealedFrames: newByteCache(sealedCacheBytes),
+		frames: newByteCache(cmp.Or(options.CacheBytes, defaultCacheBytes)), indexes: newByteCache(indexCacheBytes), sealedFrames: newByteCache(max(minSealedCacheBytes, options.CacheBytes/2)),
 		readSlots: make(chan struct{}, maxRemoteReads), prefetchSlots: make(chan struct{}, maxPrefetches), uploadSlots: make(chan struct{}, maxUploads),
 	}
 	if options.URL != "" {

@@ -105,21 +105,28 @@ func (target *tableStore) raiseMinLocalCount(end uint64, isSealed bool) error {
 	return target.commitPruning(pruning, nil)
 }
 
-// ShrinkIfLarge keeps the versions of a store that is being filled, and that no node maintains yet, within a quarter of
-// Options.MaxLocalBytes. addedBytes is the caller's count of the bytes since the last call that reset it.
-func (store *Store) ShrinkIfLarge(ctx context.Context, addedBytes *uint64) (err error) {
-	const stepsPerLimit = 8
-	if store.options.MaxLocalBytes == 0 || *addedBytes < store.options.MaxLocalBytes/stepsPerLimit {
+// Shrinker offloads and evicts the versions of a store that is being filled, and that no node maintains yet.
+type Shrinker struct {
+	Store      *Store
+	addedBytes uint64
+}
+
+// AddBytes counts imported bytes, and shrinks the store after a step of Options.MaxLocalBytes. It must not be called
+// between Begin and Commit.
+func (shrinker *Shrinker) AddBytes(ctx context.Context, byteCount int) error {
+	const stepsPerLimit = 32
+	store := shrinker.Store
+	if shrinker.addedBytes += uint64(byteCount); store.options.MaxLocalBytes == 0 || shrinker.addedBytes < store.options.MaxLocalBytes/stepsPerLimit {
 		return nil
 	}
-	*addedBytes = 0
+	shrinker.addedBytes = 0
 	defer store.SuspendPacing()()
-	err = store.Sync()
+	err, isUrgent := store.Sync(), store.options.Archive.GetUrgency() > 0
 	for isDone := false; !isDone && err == nil; {
-		isDone, err = store.Offload(ctx, OffloadOptions{})
+		isDone, err = store.Offload(ctx, OffloadOptions{IsUrgent: isUrgent})
 	}
 	if err != nil {
 		return err
 	}
-	return store.Evict(store.Height(), false)
+	return store.Evict(store.Height(), isUrgent)
 }

@@ -3,11 +3,12 @@ package coldlog
 import "sync"
 
 const (
-	streamCount = 16
+	streamCount = 32
 	// A stream continues with a group up to maxStrideGroups from its last one.
 	maxStrideGroups = 4
-	// A stream reads ahead from its minStepCount-th step on, by twice its steps so far and at most maxWindowGroups.
-	minStepCount, maxWindowGroups = 2, 512
+	// A stream reads ahead from its minStepCount-th step on, by twice its steps so far, within these bounds. A request costs as
+	// much CPU time as five frames.
+	minStepCount, minWindowGroups, maxWindowGroups = 2, 12, 512
 )
 
 // streamTable detects sequential reads of groups, in either direction. It belongs to the log and not to a cursor, because
@@ -56,8 +57,8 @@ func (current *stream) advance(distance int64) (first, end int64) {
 	}
 	current.lastGroup, current.stepCount = current.lastGroup+distance, current.stepCount+1
 	current.requestedCount -= distance * current.direction
-	window := min(2*current.stepCount, maxWindowGroups)
-	if current.stepCount < minStepCount || current.requestedCount > window {
+	window := min(max(2*current.stepCount, minWindowGroups), maxWindowGroups)
+	if current.stepCount < minStepCount || current.requestedCount > window/2 {
 		return 0, 0
 	}
 	nearest := max(current.requestedCount, -1) + 1
