@@ -311,6 +311,7 @@ func TestScansAndJoinsReadObjectsWithFewRequests(t *testing.T) {
 	root, err := store.ResultRootAt(store.Height())
 	require.NoError(t, err)
 	joinOptions := shared.addArchive(statetest.NewPrunedOptions(vfs.NewMem(), store.ServeHistory))
+	joinOptions.MaxLocalBytes = 8 << 20
 	joined, err := state.Join(t.Context(), joinOptions, state.JoinOptions{RootHeight: store.Height(), ResultRoot: root, Peers: []state.Peer{statetest.Peer{Store: store.Store}}})
 	require.NoError(t, err)
 	defer joined.Close()

@@ -105,7 +105,7 @@ func (target *tableStore) raiseMinLocalCount(end uint64, isSealed bool) error {
 	return target.commitPruning(pruning, nil)
 }
 
-// Shrinker offloads and evicts the versions of a store that is being filled, and that no node maintains yet.
+// Shrinker moves the versions and index entries of a store to the archive. It is for one that is being filled, and that no node maintains yet.
 type Shrinker struct {
 	Store      *Store
 	addedBytes uint64
@@ -125,7 +125,10 @@ func (shrinker *Shrinker) AddBytes(ctx context.Context, byteCount int) error {
 	for isDone := false; !isDone && err == nil; {
 		isDone, err = store.Offload(ctx, OffloadOptions{IsUrgent: isUrgent})
 	}
-	if err != nil {
+	if err == nil {
+		err = store.baseRuns.Adopt(ctx)
+	}
+	if err != nil && !errors.Is(err, ErrRunNotBuilt) {
 		return err
 	}
 	return store.Evict(store.Height(), isUrgent)

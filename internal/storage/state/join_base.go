@@ -64,23 +64,33 @@ func (joiner *joiner) checkPlan(plan *joinPlan) error {
 	return nil
 }
 
-// CheckJoinedRuns follows the import of the heights after a join. It checks that the active base runs, if there are
-// any, have been in effect since the base height. Otherwise the error wraps ErrUnauthentic, and the store is useless.
+// CheckJoinedRuns follows the import of the heights after a join. It checks that each active base run has been in effect since
+// the base height. Otherwise the error wraps ErrUnauthentic, and the store is useless.
 func (store *Store) CheckJoinedRuns() error {
-	active := store.baseRuns.ListActive()
-	if len(active) == 0 {
-		return nil
+	unconfirmed := store.baseRuns.ListActive()
+	confirmRuns := func(getRow catalog.Getter) error {
+		effective, err := catalog.ReadRuns(getRow)
+		unconfirmed = slices.DeleteFunc(unconfirmed, func(run keyrun.BaseRun) bool { return slices.Contains(effective, run) })
+		return err
 	}
-	for change, err := range store.ReadChanges([]table.ID{catalog.RunsID}, store.BaseHeight()+1, store.Height()) {
+	// The versions are authenticated, whereas a lookup would depend on the runs.
+	count := proof.VersionIndex(store.Snapshot().VersionCount(catalog.RunsID))
+	for index := count; index > 0 && len(unconfirmed) > 0; index-- {
+		version, err := store.ReadVersion(catalog.RunsID, index-1)
+		if err == nil {
+			err = confirmRuns(func(table.ID, []byte) ([]byte, error) { return version.Row, nil })
+		}
 		if err != nil {
 			return err
 		}
-		effective, err := catalog.ReadRuns(func(table.ID, []byte) ([]byte, error) { return change.Row, nil })
-		if err != nil || slices.Equal(effective, active) {
-			return err
+		if version.Height <= store.BaseHeight() {
+			break
 		}
 	}
-	return fmt.Errorf("%w: the base runs of the join plan have not been in effect", ErrUnauthentic)
+	if len(unconfirmed) > 0 {
+		return fmt.Errorf("%w: the base run %s of the join plan has not been in effect", ErrUnauthentic, unconfirmed[0].Span)
+	}
+	return nil
 }
 
 func (importer *planImporter) importBaseRuns() error {
