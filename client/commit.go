@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"database/sql"
@@ -30,9 +31,15 @@ type Receipt struct {
 	JSON []byte `json:"-"`
 }
 
+// parseReceipt decodes only the start of content, which has all fields of a Receipt. Scanning the proofs after them
+// would take as long as the rest of a commit.
 func parseReceipt(content []byte) (*Receipt, error) {
-	receipt := &Receipt{JSON: content}
-	if err := json.Unmarshal(content, receipt); err != nil {
+	receipt, summary := &Receipt{JSON: content}, content
+	if _, count, hasCount := bytes.Cut(content, []byte(`,"affected_rows":`)); hasCount {
+		summaryLength := len(content) - len(bytes.TrimLeft(count, "0123456789"))
+		summary = append(content[:summaryLength:summaryLength], '}')
+	}
+	if err := json.Unmarshal(summary, receipt); err != nil {
 		return nil, fmt.Errorf("parse receipt %.80q: %w", content, err)
 	}
 	return receipt, nil
