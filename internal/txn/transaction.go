@@ -213,7 +213,7 @@ func (transaction *Transaction) EncodeBody() ([]byte, error) {
 	if err := transaction.Rules().RequireVersion(body.GetFormatVersion(), "the transaction"); err != nil {
 		return nil, err
 	}
-	encoded := body.AppendEncoding(make([]byte, 0, operationOverhead*(1+len(body.Tables))+transaction.readBytes+transaction.writeBytes))
+	encoded := body.AppendEncoding(make([]byte, 0, operationOverhead*(2+len(body.Tables))+len(body.RequestRecord)+transaction.readBytes+transaction.writeBytes))
 	if len(encoded) > limit {
 		for _, accessed := range transaction.tables {
 			transaction.coalesceReads(accessed)
