@@ -17,12 +17,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
-	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/dev/dishonest"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/test/fault"
@@ -58,9 +58,9 @@ func (s *simulation) forgeCountersignature(r *fault.Round) any {
 		height := s.synchronizeNodes(s.listRunningPartyNodes()).height
 		r.Network.WaitForStatus(liar.Name, func(status httpapi.Status) bool { return status.CountersignedHeight >= height })
 		signingID := liar.getProcess().endpoint.Load().Membership().GetSigningID()
-		key, err := secretfile.LoadKey(liar.config.KeyFile)
+		identity, err := nodeconfig.LoadIdentity(liar.getOperatorConfig()) // After a recovery, the current key may be an earlier one.
 		require.NoError(s.t, errors.Join(err, liar.stop()))
-		_, err = dishonest.ForgeCountersignature(s.GetDisk(liar.Name), liar.DataDirectory, signingID, key)
+		_, err = dishonest.ForgeCountersignature(s.GetDisk(liar.Name), liar.DataDirectory, signingID, identity.PrivateKey)
 		require.NoError(s.t, errors.Join(err, liar.startProcess()))
 		for _, finding := range s.requireEvidence(alarmstore.KindWrongState) {
 			require.Len(s.t, finding.Accused, 1)
