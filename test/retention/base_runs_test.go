@@ -99,6 +99,16 @@ func TestIndexesMoveToBaseRuns(t *testing.T) {
 	n.addBases(10, 14)
 	n.StartNodes(prunedSibling, otherVerifier)
 	n.waitForBaseRuns(10, ownVerifier, otherVerifier, prunedSibling)
+
+	// Restored nodes build and adopt the runs again, in the archive that their sibling is reading.
+	backupDirectory := t.TempDir()
+	clustertest.RunSuccessfully(t, "vinterdb", "backup", "--genesis", n.GenesisFile, "--data-dir", n.DataDirectory, backupDirectory)
+	for _, name := range []string{ownVerifier, prunedSibling} {
+		n.replaceDisk(name)
+		clustertest.RunSuccessfully(t, "vinterdb", "restore", "--config", n.GetNode(name).ConfigFile, backupDirectory)
+	}
+	n.StartNodes(ownVerifier, prunedSibling)
+	n.waitForBaseRuns(10, ownVerifier, prunedSibling)
 	require.Zero(t, n.readMetric(completeNode, "base_runs"), "a replica node without an archive keeps its indexes")
 
 	sibling, complete := n.OpenDB(prunedSibling), n.OpenDB(completeNode)
