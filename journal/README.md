@@ -48,6 +48,8 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [policies](policies.md) | Safe defaults between competitors |
 | | [rules-across-rows](rules-across-rows.md) | Lookups, sums and deadlines in policies, and historical imports |
 | Replay | [replay-cost](replay-cost.md) | CPU per transaction |
+| | [replay-on-real-nodes](replay-on-real-nodes.md) | Why a node needs twice the CPU time of `replaybench`, hashing in lanes, and what gained nothing |
+| | [early-execution](early-execution.md) | Executing a batch before its checkpoint, and undoing it |
 | | [replay-pipeline](replay-pipeline.md) | Overlapping the stages of replay, pacing compactions, and bulk writes |
 | | [conflict-window](conflict-window.md) | Finding conflicting writes |
 | | [replay-work-and-schema-jobs](replay-work-and-schema-jobs.md) | Work limits, and schema changes under load |

@@ -98,3 +98,17 @@ The first change won all eight runs with 1.5 rows. In `replaybench --constraints
 
 So a free scan would leave a sum above the target. In the `trade` ledger all rules with subqueries or totals take 0.7 µs per transaction, half of it for first reads.
 [replay-preparation.md](replay-preparation.md#remaining-costs) ranks the rest.
+
+### Packed rows
+
+The cache now keeps a key's rows in one allocation without pointers, and changes them in place. A slow scan records a gap only if it has passed a removed entry: on the full topology, gaps from scans that had merely waited for a core
+cost 0.45 µs per transaction. These are two runs of `BenchmarkRules`, in which both executables shared a core, in µs per transaction:
+
+| Rule | Serial stage before | After | CPU before | After |
+|---|---|---|---|---|
+| None | 0.54; 0.57 | 0.52; 0.55 | 2.0; 2.2 | 1.9; 2.2 |
+| Sum of 1.5 rows | 3.29; 3.24 | 2.62; 2.62 | 5.4; 5.3 | 4.6; 4.6 |
+| Sum of 15 rows | 3.54; 3.54 | 3.03; 3.02 | 5.4; 5.4 | 4.8; 4.8 |
+
+**A sum adds 2.1 to 2.5 µs to the serial stage instead of 2.7 to 3.0, and still misses the target.** With few rows, the first read is about 0.9 of that. With 15, decoding and adding them takes about 1.
+Only a stored total would remove that, and it would have to reproduce the metered work of each row.
