@@ -52,6 +52,11 @@ func (keeper *Keeper) followLedger(ctx context.Context, lastHeight proof.Height)
 
 // copyRecords appends one span from a sibling. A wrong declaration would only waste a slot, because a read checks the hash in its row.
 func (keeper *Keeper) copyRecords(ctx context.Context, lastHeight proof.Height) error {
+	if keeper.runtime.Config.Storage.MaxLocalMiB > 0 { // The copy would otherwise outrun the archive, and fill the disk.
+		if err := keeper.moveToArchive(ctx, keeper.copiedHeight); err != nil {
+			return err
+		}
+	}
 	root, err := keeper.ledger.RootAt(lastHeight)
 	if err != nil {
 		return err

@@ -38,6 +38,8 @@ type Keeper struct {
 	isFresh func() bool
 	// copiedHeight is the last height that was copied from a sibling, which had applied the outcomes.
 	copiedHeight proof.Height
+	// archiveMutex keeps two goroutines from uploading one segment.
+	archiveMutex notify.Mutex
 
 	fetchRequests chan struct{}
 	damageReports chan proof.Position

@@ -58,13 +58,21 @@ func (keeper *Keeper) archivePeriodically(ctx context.Context) error {
 		if err := notify.Sleep(ctx, min(keeper.runtime.ChoosePassInterval(), maxArchiveInterval)); err != nil {
 			return err
 		}
-		err := keeper.MoveToArchive(ctx, keeper.runtime.GetExcessHeight(), keeper.chooseMaxLocalBytes())
+		err := keeper.moveToArchive(ctx, keeper.runtime.GetExcessHeight())
 		if err != nil && !isFailing && ctx.Err() == nil {
 			keeper.runtime.Logger.Warn("payloads stay local", "error", err)
 		}
 		isFailing = err != nil
 	}
 	return nil
+}
+
+func (keeper *Keeper) moveToArchive(ctx context.Context, maxHeight proof.Height) error {
+	if err := keeper.archiveMutex.LockContext(ctx); err != nil {
+		return err
+	}
+	defer keeper.archiveMutex.Unlock()
+	return keeper.MoveToArchive(ctx, maxHeight, keeper.chooseMaxLocalBytes())
 }
 
 // chooseMaxLocalBytes keeps the payloads of a replica node local while there is room, because it scans them.
