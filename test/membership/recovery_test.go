@@ -1,6 +1,7 @@
 package membership_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -346,4 +347,23 @@ func TestPartyReturnsFromAnUnusedRecoveryWithItsRotatedKey(t *testing.T) {
 	resumed := c.insertEvent("mill-replica1", 4)
 	c.requireCurrentEvents("1,2,3,4", "mill-replica1")
 	c.waitForStatus("farm-verifier", func(status httpapi.Status) bool { return status.QuorumHeight >= resumed.Height })
+}
+
+func TestNodeWaitsWithItsLedgerForAnAnchorThatNoPeerHas(t *testing.T) {
+	t.Parallel()
+	c := foundConsortium(t, []string{"farm"}, []string{"log1"})
+	c.insertEvent(firstReplica, 1, "farm-verifier")
+	historyPath := c.saveHistory("farm-verifier")
+	var history governance.History
+	require.NoError(t, json.Unmarshal([]byte(c.readFile(historyPath)), &history))
+	history.Head.Root[0] ^= 1
+	alteredPath := c.getPath("farm", "altered.json")
+	require.NoError(t, governance.CreateDocument(alteredPath, history))
+	c.installAnchors([]string{alteredPath}, firstReplica)
+	c.waitForBranchState(anchor.RollingBack, firstReplica)
+	c.insertEvent("farm-replica2", 2)
+
+	c.installAnchors([]string{historyPath}, firstReplica)
+	c.waitForEpoch(1, firstReplica)
+	c.requireCurrentEvents("1,2", firstReplica)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/anchor"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/proof"
@@ -25,6 +26,11 @@ const objectRetryCount = 60
 
 // rollBackLedger makes the ledger a prefix of the one that has target. Every step can be repeated after a crash.
 func (detector *ForkDetector) rollBackLedger(ctx context.Context, target anchor.Position, discardAbove func(proof.Height) error) error {
+	detector.runtime.SetStartingStatus(&httpapi.Status{
+		Stale: true, BranchID: detector.runtime.Endpoint.Membership().GetBranchID(), BranchState: string(anchor.RollingBack),
+		Detail: fmt.Sprintf("rolling back to the anchor's ledger, which has root %s at height %d; that can need a peer with it", target.LogRoot, target.Height),
+	})
+	defer detector.runtime.SetStartingStatus(nil)
 	for {
 		err := detector.abandonBranch(ctx, target, discardAbove)
 		if !errors.Is(err, archive.ErrUnavailable) {

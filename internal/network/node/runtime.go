@@ -69,6 +69,7 @@ type Runtime struct {
 	tokenAuthenticator atomic.Pointer[func(string) (httpapi.Grant, error)]
 	excessHeight       atomic.Uint64
 	statusSource       atomic.Pointer[func() httpapi.Status]
+	startingStatus     atomic.Pointer[httpapi.Status]
 }
 
 // Run runs the node configured in configPath until ctx ends or the role fails. It writes JSON log

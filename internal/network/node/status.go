@@ -13,9 +13,17 @@ func (runtime *Runtime) SetStatusSource(source func() httpapi.Status) {
 	runtime.statusSource.Store(&source)
 }
 
+// SetStartingStatus sets what the node reports until SetStatusSource. nil restores the default.
+func (runtime *Runtime) SetStartingStatus(status *httpapi.Status) {
+	runtime.startingStatus.Store(status)
+}
+
 // GetStatus returns the node's current status.
 func (runtime *Runtime) GetStatus() httpapi.Status {
 	status := httpapi.Status{Stale: true, Detail: "starting"}
+	if starting := runtime.startingStatus.Load(); starting != nil {
+		status = *starting
+	}
 	if source := runtime.statusSource.Load(); source != nil {
 		status = (*source)()
 	}
