@@ -37,6 +37,21 @@ but it no longer restricts what a party node accepts. So it needs no header, and
 
 A node that an anchor moves to a branch without its key rotation picks the earlier key from its key file. That replaced the command that rewrote the file, and its guard against unused recoveries.
 
+## Measurements
+
+Seconds until `vinterdb dev` (3 parties, 15 nodes, memory-backed disk) has every node ready. Medians and ranges of 9 alternating runs, on 10 cores that other work shared.
+
+| | Before anchors | With anchors |
+|---|--:|--:|
+| New network | 0.34 (0.29 to 0.46) | 0.33 (0.24 to 0.53) |
+| Resumed directory | 0.40 (0.29 to 0.46) | 0.40 (0.24 to 0.46) |
+| Resumed, with every node unconfirmed | | 0.42 (0.31 to 0.47) |
+
+The commit path reads one pointer and the clock where it locked a mutex.
+
+The code did not shrink, although the estimate was 1,700 fewer lines: 1,844 went and 1,908 came, without tests. `integrity` fell from 2,637 to 2,089 lines, and the state machine has 690.
+The estimate left out the trust period, the files and the command, and assumed that no proof of a successor would remain.
+
 ## Wrong guesses
 
 - The record's log keys seemed enough for an empty node. But a lower-ranked sibling may serve batches under older keys, as it must while it catches up, and a misled one would have passed
@@ -45,3 +60,5 @@ A node that an anchor moves to a branch without its key rotation picks the earli
   The approvals of the change itself are counted instead.
 - That test first ran once, on receipt. A sole founder could then have stopped any node that was still catching up from the genesis file. It now runs again as the membership advances.
 - The shipped systemd units make the key's directory read-only. Hence the subdirectory `trust`, and a second copy in `data_dir` for units that lack it.
+- A party that waits on a branch without a quorum accepts no write, so its reads seemed safe. The simulation showed that they carry that branch's heights, which the real ledger fills differently.
+  They are labeled stale, and the manual says so. Holding back replay would fix it, but the node's relay and SQL port both depend on replay.
