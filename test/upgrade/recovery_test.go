@@ -72,13 +72,15 @@ func TestUpgradedNodesKeepAndContinueARecoveryOfThePreviousRelease(t *testing.T)
 	installAnchor(proposalPath, "party2-replica1")
 	others := []string{source, "party2-verifier", "party1-replica1"}
 	waitForEpoch(2, others...)
+	replica, backupDirectory := network.GetNode("party1-replica1"), filepath.Join(directory, "backup")
+	runProgram(t, oldBinary, "backup", "--genesis", network.GenesisFile, "--url", replica.HTTPURL, "--token", replica.Token, backupDirectory)
 	upgradeNodes(2, others...)
 	waitForEpoch(2, "party2-replica1")
 
-	network.StopNodes("party1-replica1")
-	require.NoError(t, os.RemoveAll(network.GetNode("party1-replica1").DataDirectory))
-	require.NoError(t, startRelease(network, network.GetNode("party1-replica1"), newBinary))
-	waitForEpoch(2, "party1-replica1")
+	network.StopNodes(replica.Name)
+	require.NoError(t, os.RemoveAll(replica.DataDirectory))
+	require.NoError(t, startRelease(network, replica, newBinary))
+	waitForEpoch(2, replica.Name)
 
 	// The network still has the previous format version.
 	proposalPath, _ = startLog(newBinary, "second", stopLog)
@@ -86,5 +88,15 @@ func TestUpgradedNodesKeepAndContinueARecoveryOfThePreviousRelease(t *testing.T)
 	installAnchor(proposalPath, "party2-replica1")
 	waitForEpoch(3, append(others, "party2-replica1")...)
 	_, err := network.OpenDB("party2-replica1").Exec("CREATE TABLE abandoned (id INT PRIMARY KEY)")
+	require.NoError(t, err)
+
+	// A backup from the first recovery's branch is restored after the second, and after the activation.
+	runProgram(t, newBinary, network.ApproveProposal(replica.Name, "activate-format", fmt.Sprint(proof.FormatVersion))...)
+	network.StopNodes(replica.Name)
+	require.NoError(t, os.RemoveAll(replica.DataDirectory))
+	runProgram(t, newBinary, "restore", "--config", replica.ConfigFile, backupDirectory)
+	require.NoError(t, startRelease(network, replica, newBinary))
+	waitForEpoch(3, replica.Name)
+	_, err = network.OpenDB(replica.Name).Exec("INSERT INTO abandoned VALUES (1)")
 	require.NoError(t, err)
 }
