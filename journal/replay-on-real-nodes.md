@@ -69,6 +69,14 @@ on a node without clients, every 10 to 20 s. So these do not explain a p99 of 14
 
 Neither was kept. Only the scrubs, for which nothing ever waits, now run at a tenth of their rate while replay lags by 50 ms. That returns up to 1 µs per transaction, and was not measured by itself.
 
+**Speculation grew with steal time.** It took nothing on most profiled nodes of the full topology, but 1.2% and 3.2% on two replica nodes, the latter with the most steal time. A lookup that lost its core counted as a wait for the disk
+if any slow read ended meanwhile. Now it counts at most as long as those reads took. With `--read-latency 30us --cold-rows`, two busy loops on each core, and both executables at once:
+
+| Four runs | Before | After |
+|---|---|---|
+| Thousand tx/s | 51.0; 44.8; 44.8; 45.0 | 52.4; 46.1; 46.0; 49.4 |
+| Speculation's share of the CPU time, % | 9.6; 9.9; 8.5; 7.5 | 6.7; 8.2; 4.5; 9.1 |
+
 A replica node with four threads on two cores replayed 27,000 tx/s. Its delay was 5 ms at the 90th percentile without clients, 13 with 200 connections of table scans, and 35 with 200 of point reads. It kept up each time.
 
 ## What would gain more

@@ -22,7 +22,8 @@ const (
 // diskMonitor is a file system that notices slow reads.
 type diskMonitor struct {
 	vfs.FS
-	slowReadCount atomic.Uint64
+	// slowReadTime is the total duration of the slow reads that have ended.
+	slowReadTime atomic.Int64
 	// averageReadTime may lose concurrent updates.
 	averageReadTime atomic.Int64
 	// isRemote is set for remotePeriod after a read from the archive, which fast local reads must not average out.
@@ -49,7 +50,7 @@ func (file monitoredFile) ReadAt(destination []byte, offset int64) (int, error) 
 		average := monitor.averageReadTime.Load()
 		monitor.averageReadTime.Store(average + (int64(min(readTime, maxAveragedReadTime))-average)/averagedReadCount)
 		if readTime >= minSlowReadTime {
-			monitor.slowReadCount.Add(1)
+			monitor.slowReadTime.Add(int64(readTime))
 		}
 	}
 	return length, err
@@ -64,7 +65,7 @@ func (monitor *diskMonitor) isSlow() bool {
 
 // recordRemoteRead follows a read that has waited for the archive.
 func (monitor *diskMonitor) recordRemoteRead() {
-	monitor.slowReadCount.Add(1)
+	monitor.slowReadTime.Add(int64(remotePeriod)) // Any wait that it overlaps counts in full.
 	if monitor.isRemote.CompareAndSwap(false, true) {
 		time.AfterFunc(remotePeriod, func() { monitor.isRemote.Store(false) })
 	}
@@ -72,24 +73,25 @@ func (monitor *diskMonitor) recordRemoteRead() {
 
 // StallTimer tells whether an operation has waited for the disk.
 type StallTimer struct {
-	StartTime     time.Time
-	monitor       *diskMonitor
-	slowReadCount uint64
+	StartTime    time.Time
+	monitor      *diskMonitor
+	slowReadTime int64
 }
 
 // StartStallTimer precedes the operation.
 func (store *Store) StartStallTimer() StallTimer {
-	return StallTimer{time.Now(), &store.disk, store.disk.slowReadCount.Load()}
+	return StallTimer{time.Now(), &store.disk, store.disk.slowReadTime.Load()}
 }
 
-// GetStallTime returns the time since the start if that is long enough for a slow read, one has ended meanwhile, and the disk
-// is slow. Otherwise it returns 0. Neither a wait for a core nor another goroutine's read counts alone.
+// GetStallTime returns the time since the start if that is long enough for a slow read and the disk is slow, and otherwise 0. It is at most
+// the duration of the slow reads that have ended meanwhile, so that a wait for a core does not count because of another goroutine's read.
 func (timer StallTimer) GetStallTime() time.Duration {
-	if timer.monitor.slowReadCount.Load() == timer.slowReadCount || !timer.monitor.isSlow() {
+	readTime := time.Duration(timer.monitor.slowReadTime.Load() - timer.slowReadTime)
+	if readTime == 0 || !timer.monitor.isSlow() {
 		return 0
 	}
 	if elapsed := time.Since(timer.StartTime); elapsed >= minSlowReadTime {
-		return elapsed
+		return min(elapsed, readTime)
 	}
 	return 0
 }
