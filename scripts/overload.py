@@ -2,7 +2,7 @@
 """Measures the capacity of one replica node on two cores, and then offers it a burst of three times as much.
 
 Usage: scripts/overload.py bin/vinterdb [options] [-- FLAGS OF vinterdb bench]
-It needs nine cores and a limit of 8,000 open files.
+It needs nine cores and a limit of 20,000 open files.
 """
 
 import argparse
@@ -32,7 +32,9 @@ def measure_burst(arguments: argparse.Namespace, data_directory: str) -> None:
     capacity = round(saturated["writes"]["per_second"])
     cpu_time = next(usage["cpu_us_per_tx"] for usage in saturated["roles"] if usage["role"] == "replica")
     rates = f"--rate={capacity // 2},{3 * capacity},{capacity // 2}"
-    report = run_benchmark(arguments, data_directory, ["--connections=6000", "--warmup=8s", rates])
+    # A node does not shed for a pool that is too small to build a queue of 150 ms.
+    connection_count = min(max(6000, capacity // 2), 9900)
+    report = run_benchmark(arguments, data_directory, [f"--connections={connection_count}", "--warmup=8s", rates])
     before, burst = report["steps"][0]["writes"], report["steps"][1]["writes"]
     later_p99s = [round(second["latency_ms"]["p99"]) for second in report["series"][2 * STEP_SECONDS:]]
     print(f"capacity {capacity} tx/s at {cpu_time:.1f} us; p99 at half {before['latency_ms']['p99']:.0f} ms")
