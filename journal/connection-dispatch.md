@@ -67,6 +67,8 @@ scheduling figures above were taken that way. Prefaulting the heap in the node (
 
 A new VM still starts slowly. A step from idle to 50,000 tx/s committed 20,000 and 34,000 in its first two seconds, with cores to spare. The same step on a new network in the same VM committed 49,000 at once.
 
+[Timed polls and coroutines](origin-cost.md) were added later.
+
 ## What remains
 
 At saturation 41% of a node's CPU is in system calls, 22% in sending replies. Two thirds of that is the client's TCP receive path, which loopback runs on the sender's core.

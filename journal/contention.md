@@ -82,3 +82,18 @@ each row's first conflict. Marking a whole column would remove those, but would 
 The fault suite found that a retried INSERT of several rows left its row count in pooled state, and so added rows to another connection's INSERT.
 It also catches three defects that were planted in the server: a retry without the checksum, a schema command without its reads, and an
 idempotency key that ends with an empty transaction. The second needs the default 15 faults; a run of one missed it.
+
+## A distant reader
+
+A slot's period was at most 150 ms, so a party 200 ms from the log never committed an order at a price that keeps changing. Raising the limit would have let one party delay every blind write by 300 ms.
+Instead the leader inserts a long period for such readers, for at most half of the time, and they wait for it. The existing reports request it, so no message is new.
+
+Four parties, three at 30 ms, set one price 100 times a second and order 100 times a second. Single runs of 15 s, with p99s in ms over all parties:
+
+| Fourth party | Orders: aborts | Timed out | p99 | Price updates: p99 | Uncontended: p99 |
+|---|--:|--:|--:|--:|--:|
+| 200 ms, before | 62% | 229 | 10,289 | 342 | 240 |
+| 200 ms | 0% | 0 | 733 | 481 | 240 |
+| 250 ms | 0% | 0 | 893 | 565 | 289 |
+
+The readers meet their target of four times the distant party's latency. The writers miss theirs of 1.5 times: the distant party's own writes wait for a long period and then need a round trip.
