@@ -109,13 +109,13 @@ Three alternating runs of 5 s on the 32-core VM, with about 1% steal time or les
 On ten cores, the seven nodes took 3.2 ms of CPU time per attempt of `oltp_read_write`, and sysbench 0.7. Statements were 29% of the nodes' time and their socket calls 12%. The rest was ordering, four replays and
 the threads that 700 small batches a second wake. So even free statements would give 1.3 times the rate. [Timed polls](origin-cost.md) do not apply, because these requests wait too little for commits.
 
-Only a seventh of the aborts were known at `COMMIT`, because the origin checks only reads by key. The commit "Report an applied conflict with a primary key range at COMMIT, without waiting for the ledger" also checked ranges.
+Only a sixth of the aborts were known at `COMMIT`, because the origin checks only reads by key. The commit "Report an applied conflict with a primary key range at COMMIT, without waiting for the ledger" also checked ranges.
 With 24 connections it gave 1,968 and 1,972 tx/s against 1,748 to 1,899, but MariaDB beside it was 4% faster too. It was removed, also because such an error cannot name its position.
 Waits within a party were not built: their [simulation](range-conflicts.md#scheduling-at-the-origin) gains 5%.
 
 ## Lock queues
 
-With 768 connections that lock and update one of 1,000 Zipf rows, 6.1% of the transactions got error 1637. The hottest row commits once per commit latency, so nearly all connections queue for it, for about 2 s.
+With 768 connections that lock and update one of 1,000 Zipf rows, 6% of the transactions got error 1637. The hottest row commits once per commit latency, so nearly all connections queue for it, for about 2 s.
 That was the limit, and the estimate gave the last holder half of the weight. With a limit of 5 s and a mean over 16 holders, none was refused, and the p99 stayed at 2 s.
 The rate fell from 4,485 to 3,113 tx/s in single runs on a busy machine. A refused transaction was not repeated, so the first run did less of the hot row's work.
 Passing a lock on before its holder's outcome would raise the rate, but would show a client a write that has no height yet.
