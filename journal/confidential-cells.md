@@ -20,6 +20,9 @@ AES Key Wrap has no nonce, and makes each cell 8 bytes shorter. Its 64-bit integ
 
 On a replica node with a million rows, `SELECT SUM(price)` took 6.1 to 6.5 µs of CPU time per row with XAES-256-GCM, 4.7 to 5.9 µs with AES Key Wrap, and 0.36 µs for a public column, in three alternating runs on a busy machine.
 
+**The target is missed:** the final code scanned 0.40 to 0.47 million rows a second in four runs, at 5.5 to 6.0 µs per row, with `GOMAXPROCS=4` and a load average of 80 on 32 cores. No idle machine was measured.
+The steps above add up to 2.2 µs on an idle core before the payload is read, and a scan uses only three of four cores, so an idle machine will probably miss it too.
+
 What remains, from a profile of that scan: SHA-512 28%, AES-GCM 15%, the payload's `pread` 10%, its SHA-256 5%, unwrapping 10%, and the scan itself 10%.
 
 Not done:
@@ -57,3 +60,18 @@ A wrong guess in the history's first version: a table that only its owner writes
 The review missed that the ledger keeps aborted bodies. A bidder who opened a sealed bid before the deadline got error 1142, and the buyer could unwrap the key from the aborted transaction.
 No cryptography on public, deterministic replay can prevent that in one commit. A second commit for the key would let a writer commit and never send it.
 So the origin stages such a transaction with replay's own speculative executor, and withholds it if it would abort. Races and conflicts remain, and the guide says so.
+
+## The cost of writes
+
+In a profile of `bench --production` with three parties, that prediction took 5% of a replica node's CPU time. It falls only on the origin, so its share shrinks with more parties. It now skips the checks of readers, which the origin has just made.
+The lookups of sets and key numbers took a quarter of replay's execution of transactions, so the serial executor caches them. Neither gain was timed by itself.
+
+Pairs of runs at the same time on the same ten cores, three parties, 3,000 writes a second offered, in µs of CPU time per transaction:
+
+| Load average | Replica node, `--constraints` | `--production` | Verifier, `--constraints` | `--production` |
+|--:|--:|--:|--:|--:|
+| 58 | 189.2 | 202.3 (+7%) | 78.3 | 84.1 (+7%) |
+| 92 | 104.7 | 125.6 (+20%) | 48.0 | 57.3 (+19%) |
+| 109 | 92.5 | 109.6 (+18%) | 46.3 | 51.6 (+11%) |
+
+The target is at most 20% more. Only the first pair kept up with the offered rate. Before the caches, three saturated pairs gave +16%, +27% and +18% for the replica node.
