@@ -33,6 +33,9 @@ That is within the budget of a scan at a million rows a second on four cores, so
 
 In one run of `bench --production` at 10,000 tx/s, profiles of 8 s put about 3% of a replica node's CPU time in the store, 3% of a verifier's, and 12 to 15% of a log node's, half of it for the sync.
 
+Because segments are identical, a joining replica node adopts the archived ones by their summaries. With `max_local_mib` at 256 it fetched 7.4 MB of a store of 23 MB, which was the part that its verifier still had locally.
+Before, it fetched all of a store of 25 MB.
+
 ## The log's second sync
 
 A payload must be durable before the signature, but may not be in the ledger's segment, which is archived. Medians of 1,000 alternating appends, in µs:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
@@ -15,11 +16,12 @@ import (
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
-// recordService gives a node of the same party the records of heights that it has pruned. The request is the heights (after, last] and the
-// log root at last. The reply is a frame per record of one span, and a frame with the height that they reach.
+// recordService gives a node of the same party the records of heights that it has pruned. The request is the heights (after, last], whether
+// the node would adopt an archived segment, and the log root at last. The reply is the description of such a segment, or else a frame
+// per record of one span and a frame with the height that they reach.
 const (
-	recordService          = "payload-records/1"
-	frameRecord, frameSpan = 3, 4
+	recordService                             = "payload-records/1"
+	frameRecord, frameSpan, frameArchivedSpan = 3, 4, 5
 	// recordTimeout allows for a segment that the sibling reads from its archive.
 	recordTimeout = 30 * time.Second
 )
@@ -62,15 +64,22 @@ func (keeper *Keeper) copyRecords(ctx context.Context, lastHeight proof.Height) 
 		return err
 	}
 	err = errors.New("the party has no other node")
-	for _, peer := range keeper.runtime.Endpoint.ListPartyNodes(keeper.runtime.Self.Party) {
+	peers := keeper.runtime.Endpoint.ListPartyNodes(keeper.runtime.Self.Party)
+	// The verifier has archived the most.
+	if index := slices.IndexFunc(peers, func(peer proof.Node) bool { return peer.Role == proof.RoleVerifier }); index > 0 {
+		peers[0], peers[index] = peers[index], peers[0]
+	}
+	for _, peer := range peers {
 		if peer.ID == keeper.runtime.Self.ID {
 			continue
 		}
-		err = keeper.runtime.Endpoint.Call(ctx, peer, recordService, func(_ context.Context, conn *transport.Conn) error {
-			if err := conn.Send(frameRequest, canon.AppendUvarint(canon.AppendUvarint(nil, keeper.Height()), lastHeight), root[:]); err != nil {
+		err = keeper.runtime.Endpoint.Call(ctx, peer, recordService, func(ctx context.Context, conn *transport.Conn) error {
+			request := canon.AppendUvarint(canon.AppendUvarint(nil, keeper.Height()), lastHeight)
+			canAdopt := keeper.runtime.Archive.IsRemote() && !keeper.hasFailedToAdopt && keeper.CanAdoptSpan()
+			if err := conn.Send(frameRequest, canon.AppendBool(request, canAdopt), root[:]); err != nil {
 				return err
 			}
-			return keeper.receiveRecords(conn, lastHeight)
+			return keeper.receiveRecords(ctx, conn, lastHeight)
 		})
 		if err == nil {
 			return nil
@@ -79,10 +88,15 @@ func (keeper *Keeper) copyRecords(ctx context.Context, lastHeight proof.Height) 
 	return errors.Join(fmt.Errorf("no sibling sent the payloads above height=%d; last error: %w", keeper.Height(), err), notify.Sleep(ctx, copyRetryDelay))
 }
 
-func (keeper *Keeper) receiveRecords(conn *transport.Conn, lastHeight proof.Height) error {
+func (keeper *Keeper) receiveRecords(ctx context.Context, conn *transport.Conn, lastHeight proof.Height) error {
 	for height := keeper.Height(); keeper.Height() == height; keeper.copiedHeight = keeper.Height() {
 		kind, encoded, err := conn.Receive(recordTimeout)
 		if err != nil {
+			return err
+		}
+		if kind == frameArchivedSpan {
+			err := keeper.AdoptSpan(ctx, encoded, lastHeight)
+			keeper.copiedHeight, keeper.hasFailedToAdopt = keeper.Height(), err != nil
 			return err
 		}
 		if reader := canon.NewReader(encoded); kind == frameSpan {
@@ -115,13 +129,16 @@ func (keeper *Keeper) serveRecords(ctx context.Context, conn *transport.Conn) er
 		return err
 	}
 	reader := canon.NewReader(request)
-	afterHeight, lastHeight, expected := proof.Height(reader.ReadUvarint()), proof.Height(reader.ReadUvarint()), proof.ReadHash(&reader)
+	afterHeight, lastHeight, canAdopt, expected := proof.Height(reader.ReadUvarint()), proof.Height(reader.ReadUvarint()), reader.ReadBool(), proof.ReadHash(&reader)
 	actual, err := keeper.ledger.RootAt(lastHeight)
 	if err := errors.Join(reader.Finish(), err); err != nil {
 		return err
 	}
 	if lastHeight = min(lastHeight, keeper.CheckedHeight()); actual != expected || lastHeight <= afterHeight {
 		return fmt.Errorf("this node lacks the payloads above height=%d of that branch", afterHeight)
+	}
+	if description := keeper.DescribeArchivedSpan(afterHeight+1, lastHeight); canAdopt && description != nil {
+		return conn.Send(frameArchivedSpan, description)
 	}
 	span, records, err := keeper.ReadSpan(ctx, afterHeight+1)
 	for index := 0; index < len(records) && err == nil; index++ {

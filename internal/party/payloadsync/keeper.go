@@ -38,6 +38,8 @@ type Keeper struct {
 	isFresh func() bool
 	// copiedHeight is the last height that was copied from a sibling, which had applied the outcomes.
 	copiedHeight proof.Height
+	// hasFailedToAdopt says that the node's archive lacks the objects of its siblings, or is down, so it copies their records.
+	hasFailedToAdopt bool
 	// archiveMutex keeps two goroutines from uploading one segment.
 	archiveMutex notify.Mutex
 

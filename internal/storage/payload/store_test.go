@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -259,6 +260,27 @@ func TestSiblingsShareArchivedSegments(t *testing.T) {
 		summaries[index] = node.readFiles("/payloads")
 	}
 	require.Equal(t, summaries[0], summaries[1], "the summaries name the objects")
+}
+
+func TestJoiningNodeAdoptsArchivedSegments(t *testing.T) {
+	sibling, joining := newTestNode(t, 1, false), newTestNode(t, 2, false)
+	sibling.commitBatches(50)
+	sibling.settle()
+	require.NoError(t, sibling.MoveToArchive(t.Context(), 40, math.MaxInt64))
+	joining.batches = sibling.batches
+	require.NoError(t, errors.Join(joining.getLedger().AppendCommitted(sibling.batches, nil), joining.getLedger().Sync()))
+	require.ErrorIs(t, joining.AdoptSpan(t.Context(), sibling.DescribeArchivedSpan(1, 50), 50), archive.ErrObjectMissing)
+
+	joining.restart(func() { joining.options.Archive = sibling.options.Archive })
+	require.ErrorContains(t, joining.AdoptSpan(t.Context(), sibling.DescribeArchivedSpan(25, 50), 50), "does not follow")
+	for description := sibling.DescribeArchivedSpan(1, 50); description != nil; description = sibling.DescribeArchivedSpan(joining.Height()+1, 50) {
+		require.NoError(t, joining.AdoptSpan(t.Context(), description, 50))
+		joining.crash()
+	}
+	require.Greater(t, joining.Height(), proof.Height(30))
+	joining.settle()
+	joining.requireComplete()
+	require.Equal(t, sibling.readFiles("/payloads"), joining.readFiles("/payloads"))
 }
 
 func TestAnyDamageToAFinishedSegmentIsFoundAndRepaired(t *testing.T) {
