@@ -86,7 +86,9 @@ func (n *network) checkLimits(names ...string) error {
 			}
 			return nil
 		})
-		if byteCount > limitMiB<<20 {
+		config, err := nodeconfig.Load(n.GetNode(name).ConfigFile)
+		require.NoError(n.t, err)
+		if byteCount > config.Storage.MaxLocalMiB<<20 {
 			return fmt.Errorf("the data directory of %s has %d bytes", name, byteCount)
 		}
 	}
@@ -196,23 +198,21 @@ func TestNodeRefusesWritesAtItsLimitAndOtherNodesMigrate(t *testing.T) {
 	})
 	n.requireLimits()
 	server.IsDown.Store(false)
-	n.loadDocuments(nextID, nextID+documentCount/4)
+	n.loadDocuments(nextID, documentCount*3/4)
 
 	// A restored node and those that have kept everything start above their limits.
 	directory := t.TempDir()
 	clustertest.RunSuccessfully(t, "vinterdb", "backup", "--genesis", n.GenesisFile, "--data-dir", n.DataDirectory, directory)
 	n.replaceDisk(prunedSibling)
 	clustertest.RunSuccessfully(t, "vinterdb", "restore", "--config", n.GetNode(prunedSibling).ConfigFile, directory)
-	migrated := []string{"party2-replica2", "party2-verifier"}
-	n.StopNodes(migrated...)
+	migrated := []string{"party2-replica2", "party2-verifier", prunedSibling}
+	n.StopNodes(migrated[:2]...)
 	for _, name := range migrated {
 		config, err := nodeconfig.Load(n.GetNode(name).ConfigFile)
 		require.NoError(t, err)
-		config.Storage.MaxLocalMiB, config.Storage.ArchiveURL = limitMiB, "file://"+filepath.Join(directory, "party2")
+		config.Storage.MaxLocalMiB = 3 * limitMiB / 2 // Their last ledger segment has 51 MiB.
+		config.Storage.ArchiveURL = cmp.Or(config.Storage.ArchiveURL, "file://"+filepath.Join(directory, "party2"))
 		require.NoError(t, nodeconfig.Write(n.GetNode(name).ConfigFile, config))
-	}
-	migrated = append(migrated, prunedSibling)
-	for _, name := range migrated {
 		require.Error(t, n.checkLimits(name))
 	}
 	n.StartNodes(migrated...)

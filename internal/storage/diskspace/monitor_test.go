@@ -1,6 +1,7 @@
 package diskspace
 
 import (
+	"context"
 	"log/slog"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
 )
 
 const (
@@ -60,6 +63,34 @@ func TestLevelsFollowTheFreeSpaceWithHysteresis(t *testing.T) {
 			require.Equal(t, step.expected >= Full, monitor.Check() != nil)
 		}
 	})
+}
+
+func TestLimitCountsTheFilesOfTheDirectory(t *testing.T) {
+	const mebibyte = 1 << 20
+	disk := vfs.NewMem()
+	require.NoError(t, disk.MkdirAll("data/state", 0o700))
+	monitor := Open(disk, "data", 64*mebibyte, slog.New(slog.DiscardHandler))
+	for _, step := range []struct {
+		mebibytes              int
+		expectedLevel          Level
+		minUrgency, maxUrgency float64
+	}{{30, Normal, 0, 0}, {38, Normal, 0.5, 0.6}, {45, Full, 1, 1}, {47, ReplayStopped, 1, 1}, {10, Normal, 0, 0}} {
+		require.NoError(t, durable.WriteFile(disk, "data/state/file", make([]byte, step.mebibytes*mebibyte-mebibyte/8)))
+		monitor.measureUsage()
+		require.Equal(t, step.expectedLevel, monitor.GetLevel(), step)
+		require.True(t, step.minUrgency <= monitor.GetUrgency() && monitor.GetUrgency() <= step.maxUrgency, monitor.GetUrgency())
+		if step.expectedLevel >= Full {
+			require.ErrorContains(t, monitor.Check(), "storage.max_local_mib=64 is too low")
+		}
+	}
+
+	// Batches that could fill the directory wait for a measurement.
+	require.NoError(t, monitor.WaitForSpace(t.Context(), 30*mebibyte))
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, monitor.WaitForSpace(canceled, 1), context.Canceled)
+	monitor.measureUsage()
+	require.NoError(t, monitor.WaitForSpace(canceled, 1))
 }
 
 func TestWaitForSpaceEndsWhenSpaceReturns(t *testing.T) {

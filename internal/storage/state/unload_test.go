@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"runtime"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/bugtest"
@@ -35,8 +37,11 @@ func TestMemoryOfDroppedTables(t *testing.T) {
 			require.NoError(t, store.Sync())
 		}
 	}
-	bytesPerTable := (measureLiveHeap() - initialBytes) / tableCount
-	require.Less(t, bytesPerTable, int64(8<<10))
+	var bytesPerTable int64
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) { // A running merge holds buffers.
+		bytesPerTable = (measureLiveHeap() - initialBytes) / tableCount
+		assert.Less(attempt, bytesPerTable, int64(8<<10))
+	}, time.Minute, 10*time.Millisecond)
 
 	past, err := store.SnapshotAt(1)
 	require.NoError(t, err)

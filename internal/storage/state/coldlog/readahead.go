@@ -15,7 +15,7 @@ const (
 // exports and proofs use a new cursor for each height or record.
 type streamTable struct {
 	mutex   sync.Mutex
-	streams [streamCount]stream
+	streams []stream // nil until the first read.
 	time    uint64
 }
 
@@ -31,7 +31,9 @@ type stream struct {
 func (table *streamTable) recordRead(group int64) (first, end int64) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	table.time++
+	if table.time++; table.streams == nil {
+		table.streams = make([]stream, streamCount)
+	}
 	victim := &table.streams[0]
 	for index := range table.streams {
 		candidate := &table.streams[index]
