@@ -174,6 +174,9 @@ func (store *accountStore) changeAccounts(transaction *txn.Transaction, editor a
 func (engine *Engine) authenticate(login *wire.Login) (*account.Account, error) {
 	engine.node.BeginRead(context.Background()) // The account may just have been created on another node.
 	user, err := engine.accounts.findAccount(login.User)
+	if name, _, hasSuffix := strings.Cut(login.User, asOfSuffix); hasSuffix && user == nil && err == nil {
+		user, err = engine.accounts.findAccount(name)
+	}
 	if err != nil {
 		engine.logger.Error("SQL accounts cannot be read", "error", err)
 	}

@@ -76,3 +76,9 @@ func (execution *execution) evaluateAsOf(asOf *scalar.Expr) (*state.Snapshot, er
 	}
 	return execution.findSnapshot(value)
 }
+
+// isHeight reports whether a value of AS OF is a height, and not a time.
+func isHeight(value table.Value) bool {
+	_, err := ledgerdb.ConvertNumber[proof.Height]("height", value)
+	return err == nil
+}

@@ -80,7 +80,7 @@ func (run *batchRun) validate() error {
 	session := run.session
 	switch limit := session.engine.getMembership().Limits.MaxTransactionWrites; {
 	case session.isReadOnly():
-		return txn.ErrReadOnly
+		return session.newReadOnlyError()
 	case session.isExplicit || !session.IsAutocommit:
 		return sqlerror.NewError(sqlerror.CodeTransactionInProgress, "BATCH LIMIT commits its own transactions, so it needs autocommit and no open transaction")
 	case session.requests.idempotency.key != "":

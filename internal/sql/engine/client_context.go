@@ -81,7 +81,7 @@ func (client *clientContext) UseDatabase(name string) error {
 	if err := client.beginMetadataRead(); err != nil {
 		return err
 	}
-	switch database := client.engine.node.Store().Snapshot().Catalog().FindDatabase(name); {
+	switch database := client.getSnapshot().Catalog().FindDatabase(name); {
 	case strings.EqualFold(name, introspect.Database):
 	case !client.user.CanSee(account.NewScope(name, "")):
 		return client.user.CheckPrivileges(account.Select, account.NewScope(name, ""))

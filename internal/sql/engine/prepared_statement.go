@@ -77,7 +77,7 @@ func (execution *execution) describeQuery(cached *statement) ([]wire.Column, err
 	}
 	execution.isDescribing = true
 	execution.template.Parameters = append(execution.template.Parameters, make([]scalar.Parameter, cached.parsed.ParameterCount)...)
-	execution.beginAttempt(session.Context(), txn.BeginReadOnly(session.engine.node.Store().Snapshot()), false)
+	execution.beginAttempt(session.Context(), txn.BeginReadOnly(session.getSnapshot()), false)
 	planned, err := execution.getPlan(cached, cached.parsed.Tree)
 	if errors.Is(err, errNeedsParameters) {
 		return nil, nil

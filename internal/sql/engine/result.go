@@ -53,7 +53,7 @@ func (replies *replyWriter) getHeight() proof.Height {
 func (replies *replyWriter) beginResultSet(columns *wire.ColumnSet) {
 	if statement := &replies.client.statement; !statement.hasSnapshot && statement.commit.Position == 0 {
 		statement.isStale = replies.client.engine.node.BeginRead(replies.client.Context())
-		statement.height = replies.client.engine.node.Store().Height()
+		statement.height = replies.client.getSnapshot().Height()
 	}
 	suffix := strconv.AppendUint(append(make([]byte, 0, 32), '@'), uint64(replies.getHeight()), 10)
 	if replies.client.statement.isStale {

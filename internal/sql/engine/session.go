@@ -104,7 +104,9 @@ func (session *Session) Reset() error {
 }
 
 func (session *Session) resetSettings() (err error) {
-	session.Settings, err = settings.New(session.login)
+	if session.Settings, err = settings.New(session.login); err == nil {
+		err = session.applyLoginSuffix()
+	}
 	session.ConfigureConnection(session.conn)
 	session.replies.updateStatus()
 	return err

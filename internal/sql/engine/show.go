@@ -128,7 +128,7 @@ func (execution *execution) describeDefinition(tree *ast.Show) (columnNames, row
 	}
 	membership := session.engine.node.Ledger().Membership().At(snapshot.Height() + 1)
 	text := ddl.FormatCreateTable(schema, objects, membership, nextAutoIncrement, session.TimeZone)
-	return []string{"Table", "Create Table"}, []string{schema.Name, text}, err
+	return []string{"Table", "Create Table"}, []string{schema.Name, text + session.formatDumpHeight()}, err
 }
 
 func (execution *execution) describeDatabase(tree *ast.Show) (columnNames, row []string, _ error) {

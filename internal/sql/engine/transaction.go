@@ -84,7 +84,7 @@ func (session *Session) runAttempt(isWrite, isAutocommit bool, run func(*txn.Tra
 	case err != nil || session.process.isCanceled.Load():
 		return cmp.Or(err, session.Context().Err())
 	case isWrite && session.isReadOnly():
-		return txn.ErrReadOnly
+		return session.newReadOnlyError()
 	case isWrite && isStale:
 		return txn.ErrStale
 	}

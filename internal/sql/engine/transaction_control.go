@@ -78,7 +78,7 @@ func (control *transactionControl) isReadOnly() bool {
 	if control.transaction != nil {
 		return control.transaction.IsReadOnly()
 	}
-	return control.engine.exportHeight != 0 || control.accessMode == ast.TxReadOnly || control.accessMode == "" && control.settings.IsReadOnlyByDefault
+	return control.engine.exportHeight != 0 || control.settings.PastSnapshot != nil || control.accessMode == ast.TxReadOnly || control.accessMode == "" && control.settings.IsReadOnlyByDefault
 }
 
 // getAccessMode returns the mode of the open or next transaction.
@@ -103,7 +103,9 @@ var readOnlyTransactionPool = sync.Pool{New: func() any { return new(txn.Transac
 
 func (control *transactionControl) beginTransaction(isWrite, isAutocommit, countsMatchedRows bool, partyName string) *txn.Transaction {
 	node := control.engine.node
-	if isAutocommit && !isWrite {
+	if past := control.settings.PastSnapshot; past != nil {
+		return txn.BeginReadOnly(past)
+	} else if isAutocommit && !isWrite {
 		pooled := readOnlyTransactionPool.Get().(*txn.Transaction)
 		*pooled, control.hasPooledTransaction = *txn.BeginReadOnly(node.Store().Snapshot()), true
 		return pooled

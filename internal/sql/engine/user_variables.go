@@ -83,6 +83,9 @@ func bindSystemVariable(scopedName string) (*scalar.Expr, error) {
 		return nil, err
 	}
 	valueType := scalar.Parameter{Value: definition.Default}.GetType().WithNullable(true)
+	if definition.Name == variable.AsOf {
+		valueType = scalar.UnsignedType.WithNullable(true)
+	}
 	valueType.Coercibility = scalar.CoercibilitySystem
 	return scalar.NewCall(scalar.Call{Name: "@@" + scopedName, Type: valueType, Evaluate: func(ctx *scalar.Context, _ *scalar.Expr) table.Value {
 		return getExecution(ctx).session.getVariable(definition, isGlobal)

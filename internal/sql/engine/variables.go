@@ -10,6 +10,8 @@ import (
 func (session *Session) getVariable(definition *variable.Definition, isGlobal bool) table.Value {
 	switch name := definition.Name; {
 	case isGlobal:
+	case name == variable.AsOf:
+		return session.getPastHeight()
 	case name == variable.IdempotencyKey:
 		return table.NewString(session.requests.idempotency.key)
 	case name == variable.LastInsertID || name == variable.Identity:
@@ -36,6 +38,8 @@ func (session *Session) setVariable(name string, value table.Value) error {
 	definition, err := variable.LookUp(name)
 	if err != nil {
 		return err
+	} else if definition.Name == variable.AsOf {
+		return session.selectPastState(value)
 	}
 	converted, err := definition.ConvertValue(value)
 	switch {

@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/sql/wire"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -26,6 +27,8 @@ type Settings struct {
 	PostponesForeignKeys              bool
 	ImportsHistory                    bool
 	PublishesConditions               bool
+	// PastSnapshot is the state that ledger_as_of selects, or nil. The engine assigns it.
+	PastSnapshot *state.Snapshot
 	Planning
 	ParserOptions parse.Options
 	LabelField    wire.LabelField
@@ -80,6 +83,12 @@ func (settings *Settings) Get(name string) table.Value {
 	}
 	definition, _ := variable.LookUp(name)
 	return definition.Default
+}
+
+// WasSet reports whether the client or its handshake has assigned a variable.
+func (settings *Settings) WasSet(name string) bool {
+	_, isSet := settings.values[name]
+	return isSet
 }
 
 // GetFlag is Get for a variable that is ON or OFF.

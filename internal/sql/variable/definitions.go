@@ -14,6 +14,7 @@ const (
 
 // The names of the variables that have an effect.
 const (
+	AsOf                   = "ledger_as_of"
 	Autocommit             = "autocommit"
 	CharacterSetClient     = "character_set_client"
 	CharacterSetConnection = "character_set_connection"
@@ -35,6 +36,7 @@ const (
 	NetWriteTimeout        = "net_write_timeout"
 	HistoricalImport       = "ledger_historical_import"
 	PublishConditions      = "ledger_publish_conditions"
+	QuoteShowCreate        = "sql_quote_show_create"
 	ReserveAutoIncrement   = "ledger_reserve_auto_increment"
 	SelectLimit            = "sql_select_limit"
 	SQLMode                = "sql_mode"
@@ -53,7 +55,7 @@ const defaultCharacterSet, defaultCollation = "utf8mb4", "utf8mb4_0900_ai_ci"
 
 var definitions = map[access][]Definition{
 	accessWritable: {
-		newText(CommitResult, "ok", "ok", "receipt"), newText(Label, "database", LabelForms...), newText(IdempotencyKey, ""),
+		{Name: AsOf}, newText(CommitResult, "ok", "ok", "receipt"), newText(Label, "database", LabelForms...), newText(IdempotencyKey, ""),
 		newFlag(HistoricalImport, false), newFlag(PublishConditions, false), newFlag(ReserveAutoIncrement, true), newFlag(KeepRowCount, false), newText(DefaultDatabasePolicy, ""),
 		newFlag(Autocommit, true), newFlag(TransactionReadOnly, false), newFlag(ForeignKeyChecks, true), newFlag(UniqueChecks, true),
 		newText(TransactionIsolation, "SERIALIZABLE", "READ-UNCOMMITTED", "READ-COMMITTED", "REPEATABLE-READ", "SERIALIZABLE"),
@@ -66,7 +68,7 @@ var definitions = map[access][]Definition{
 
 		// Clients set these, and in MySQL they affect no result.
 		newFlag("innodb_strict_mode", true), newFlag("session_track_schema", true), newFlag("sql_big_selects", true),
-		newFlag("sql_log_bin", true), newFlag("sql_notes", true), newFlag("sql_quote_show_create", true), newFlag("sql_warnings", false),
+		newFlag("sql_log_bin", true), newFlag("sql_notes", true), newFlag(QuoteShowCreate, true), newFlag("sql_warnings", false),
 		newNumber("information_schema_stats_expiry", 86400), newNumber("innodb_lock_wait_timeout", 50), newNumber("interactive_timeout", 28800),
 		newNumber("join_buffer_size", 256<<10), newNumber("lock_wait_timeout", 31536000), newNumber("max_heap_table_size", 16<<20),
 		newNumber("sort_buffer_size", 256<<10), newNumber("tmp_table_size", 16<<20),
