@@ -81,13 +81,18 @@ func checkKeyLength(schema *table.Schema, index *table.Index, key []byte) error 
 
 // EvaluateChecks applies the enforced CHECK constraints of schema to values.
 func (transaction *Transaction) EvaluateChecks(schema *table.Schema, values []table.Value) error {
-	transaction.evaluator.Row, transaction.evaluator.Proposed = values, nil
+	return EvaluateChecks(&transaction.evaluator, schema, values)
+}
+
+// EvaluateChecks is the method of that name for a row outside any transaction.
+func EvaluateChecks(evaluator *expr.Evaluator, schema *table.Schema, values []table.Value) error {
+	evaluator.Row, evaluator.Proposed = values, nil
 	for position := range schema.Checks {
 		check := &schema.Checks[position]
 		if check.NotEnforced {
 			continue
 		}
-		result, err := transaction.evaluator.EvaluateEncoded(check.Expression, schema)
+		result, err := evaluator.EvaluateEncoded(check.Expression, schema)
 		if err != nil {
 			return fmt.Errorf("check constraint %q: %w", check.Name, err)
 		}

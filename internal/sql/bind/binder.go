@@ -39,6 +39,8 @@ type Relation struct {
 	Snapshot *state.Snapshot
 	View     *catalog.View
 	Virtual  *plan.VirtualTable
+	// Temporary replaces Snapshot for a table of the session.
+	Temporary *plan.TemporaryTable
 }
 
 // Options are the settings that a plan depends on.

@@ -41,6 +41,9 @@ func (binder *Binder) getTaint() *plan.Taint {
 
 // sealColumns replaces the references to the confidential ones among the columns of a stored table.
 func (binder *Binder) sealColumns(stored *plan.Table, bound *result) {
+	if stored.Temporary != nil {
+		binder.markTemporaryColumns(stored)
+	}
 	if !stored.Schema.HasConfidentialColumns() {
 		return
 	}

@@ -146,6 +146,10 @@ func (from *fromBinder) bindNamedTable(source *ast.AliasedTableExpr, name ast.Ta
 		return relation{}, err
 	case found.Virtual != nil:
 		return from.addVirtualTable(found.Virtual, nil, alias), nil
+	case found.Temporary != nil:
+		stored := &plan.Table{Schema: found.Schema, Alias: alias, Temporary: found.Temporary, SizeClass: plan.ClassifySize(found.Temporary.CountRows())}
+		stored.IgnoredIndexes, err = listIgnoredIndexes(found.Schema, source.Hints)
+		return from.addStoredTable(stored), err
 	case found.View != nil:
 		return from.bindView(found.View, asOf, alias)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/temporary"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -43,6 +44,9 @@ func FormatCreateTable(schema *table.Schema, objects *catalog.Catalog, membershi
 	text += fmt.Sprintf(" DEFAULT CHARSET=%s COLLATE=%s", scalar.GetCharacterSet(schema.Collation), schema.Collation)
 	if schema.Comment != "" {
 		text += " COMMENT=" + parse.QuoteString(schema.Comment)
+	}
+	if schema.ID == temporary.TableID {
+		return "CREATE TEMPORARY" + strings.TrimPrefix(text, "CREATE")
 	}
 	text += formatPolicyClause(formatDeclaredPolicy(schema, objects, membership))
 	if schema.Policy.HidesUnreadableRows {

@@ -71,6 +71,7 @@ type planner struct {
 	statement *parse.Statement
 	// isRecreation plans a CREATE TABLE as if the table of that name had been dropped.
 	isRecreation bool
+	isTemporary  bool
 }
 
 // PlanStatement plans an *ast.DDL, *ast.AlterTable or *ast.DBDDL statement.

@@ -93,6 +93,8 @@ func (editor *tableEditor) applyDefinition(definition *ast.TableSpec) (err error
 			if err := editor.setNextAutoIncrement(option.Value); err != nil {
 				return err
 			}
+		case name == "ENGINE" && !editor.isTemporary && parse.IsMemoryEngine(option.Value):
+			return parse.ErrMemoryEngine
 		case name != "ENGINE" || !strings.EqualFold(option.Value, "InnoDB"):
 			editor.Notes = append(editor.Notes, sqlerror.NewNotSupportedError("the storage option %s=%s; it has no effect", name, option.Value))
 		}
@@ -239,7 +241,9 @@ func (editor *tableEditor) finishSchema() error {
 
 // finishPolicy finalizes the schema.
 func (editor *tableEditor) finishPolicy() error {
-	if definition := editor.statement.Policy; definition != nil || editor.schema.ID == 0 {
+	if editor.isTemporary {
+		return editor.schema.Finalize()
+	} else if definition := editor.statement.Policy; definition != nil || editor.schema.ID == 0 {
 		return editor.applyPolicy(cmp.Or(definition, &parse.Policy{}))
 	}
 	current := editor.Catalog.GetSchema(editor.schema.ID)

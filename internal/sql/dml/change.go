@@ -151,7 +151,7 @@ func (execution *Execution) applyUpdate(update rowUpdate) error {
 
 func (change *changePlan) writeUpdate(execution *Execution, update rowUpdate) error {
 	execution.matchedCount++
-	execution.Transaction.RequireValidation()
+	execution.Writer.requireValidation()
 	if update.changed == 0 {
 		return execution.checkCanceled()
 	}

@@ -41,6 +41,8 @@ func findSingleTable(from ast.TableExprs) (name ast.TableName, isSingle bool) {
 func (planner *Planner) addTarget(change *changePlan, source *plan.Table, required account.Privileges) (*target, error) {
 	if index := slices.IndexFunc(change.targets, func(existing *target) bool { return existing.Table == source }); index >= 0 {
 		return change.targets[index], nil
+	} else if len(change.targets) > 0 && isTemporary(change.targets[0].Schema) != isTemporary(source.Schema) {
+		return nil, errMixedTargets
 	} else if source.AsOf != nil {
 		return nil, sqlerror.NewError(sqlerror.CodeNotUpdatable, "The target table '%s' is not updatable", source.Alias)
 	}

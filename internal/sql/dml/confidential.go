@@ -21,19 +21,22 @@ func (execution *Execution) GetTransaction() *txn.Transaction { return execution
 func (planner *Planner) protectValues(block *bind.Block, schema *table.Schema, values []columnValue) error {
 	taint, err := block.TraceTaint(listExpressions(values))
 	planner.AllowsDeferral = planner.AllowsDeferral && taint == nil
+	planner.markTemporaryTarget(schema, taint)
 	for index := 0; index < len(values) && err == nil && (taint != nil || schema.HasConfidentialColumns()); index++ {
 		if value := &values[index]; value.column != nil {
 			planner.AllowsDeferral = planner.AllowsDeferral && schema.IsPublicColumn(value.column.ID)
 			if value.expression != nil {
-				err = checkSecrecy(schema, value.column, taint.GetSecrecy(value.expression))
+				err = planner.checkSecrecy(schema, value.column, taint.GetSecrecy(value.expression))
 			}
 		}
 	}
 	return err
 }
 
-func checkSecrecy(schema *table.Schema, column *table.Column, secrecy plan.Secrecy) error {
-	if secrecy > plan.GetSecrecy(schema, column.ID) {
+func (planner *Planner) checkSecrecy(schema *table.Schema, column *table.Column, secrecy plan.Secrecy) error {
+	if isTemporary(schema) {
+		planner.findTemporaryTable(schema.Database, schema.Name).RaiseColumn(column.ID, secrecy)
+	} else if secrecy > plan.GetSecrecy(schema, column.ID) {
 		return bind.NewDisclosureError(fmt.Sprintf("assigned to column '%s' of table '%s', which every party can read", column.Name, schema.Name))
 	}
 	return nil
@@ -53,12 +56,14 @@ func (planner *Planner) protectChange(change *changePlan, block *bind.Block) err
 func (planner *Planner) protectInsert(insert *insertPlan, binder *insertBinder, source *plan.Query) (err error) {
 	schema := insert.schema
 	planner.AllowsDeferral = planner.AllowsDeferral && !schema.HasConfidentialColumns() && (source == nil || source.Taint == nil)
-	if source == nil && binder.MayUseConfidentialValues() {
+	if source != nil {
+		planner.markTemporaryTarget(schema, source.Taint)
+	} else if binder.MayUseConfidentialValues() {
 		err = planner.protectValues(binder.valuesBlock, schema, slices.Concat(insert.rows...))
 	}
 	for position := 0; source != nil && position < len(source.Columns) && err == nil; position++ {
 		if secrecy := source.Taint.GetSecrecy(source.Columns[position].Value); position < len(insert.listed) {
-			err = checkSecrecy(schema, &schema.Columns[insert.listed[position]], secrecy)
+			err = planner.checkSecrecy(schema, &schema.Columns[insert.listed[position]], secrecy)
 		} else {
 			binder.MarkConfidential(binder.sourceColumns[position-len(insert.listed)], secrecy)
 		}

@@ -37,7 +37,9 @@ func (writer Writer) findRows(schema *table.Schema, index *table.Index, values [
 	for position, value := range values {
 		prefix = schema.AppendIndexKeyValue(prefix, index, position, value)
 	}
-	if index.ID == table.PrimaryIndex && len(values) == len(index.Columns) {
+	if stored := writer.TemporaryTables.GetTable(schema); stored != nil {
+		return findTemporaryRows(stored, index, prefix, limit), nil
+	} else if index.ID == table.PrimaryIndex && len(values) == len(index.Columns) {
 		if data, err := writer.Transaction.Get(schema, prefix, 0); data == nil {
 			return nil, err
 		}

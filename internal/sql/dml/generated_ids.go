@@ -51,7 +51,7 @@ func (insert *insertPlan) assignIDs(execution *Execution) error {
 // instead of aborting, its absence is a read.
 func (insert *insertPlan) isIDUsed(execution *Execution, values []table.Value) (bool, error) {
 	schema, ordinal := insert.schema, insert.autoIncrementOrdinal
-	if insert.deferMethods == nil && len(schema.PrimaryKey) == 1 && schema.IsPrimaryKeyColumn(schema.Columns[ordinal].ID) {
+	if insert.deferMethods == nil && !isTemporary(schema) && len(schema.PrimaryKey) == 1 && schema.IsPrimaryKeyColumn(schema.Columns[ordinal].ID) {
 		execution.scratch = schema.AppendPrimaryKey(execution.scratch[:0], values)
 		row, err := execution.Transaction.PeekRow(schema, execution.scratch)
 		return row != nil, err

@@ -17,7 +17,7 @@ func (insert *insertPlan) Run(execution *Execution) error {
 	}
 	err := insert.insertRows(execution)
 	if len(execution.rows) > 0 {
-		execution.Transaction.RequireValidation()
+		execution.Writer.requireValidation()
 	}
 	if execution.insertedCount == 0 && execution.Session.CountsFoundRows() {
 		execution.Result.unchangedCount = uint64(len(execution.rows))
@@ -55,6 +55,9 @@ func (insert *insertPlan) computeRows(execution *Execution, ctx *scalar.Context)
 			}
 			return insert.computeRow(execution, ctx, insert.rows[0], nil)
 		})
+		if isTemporary(insert.schema) {
+			return err
+		}
 		readErr := execution.Transaction.ReadSchema(insert.schema)
 		return cmp.Or(err, readErr)
 	}
@@ -160,7 +163,7 @@ func (insert *insertPlan) insertRow(execution *Execution, ctx *scalar.Context, v
 	if insert.onDuplicate == nil && !insert.replaces {
 		err := execution.Writer.insertRow(insert.schema, values)
 		if err == nil && insert.ignoresViolations {
-			execution.Transaction.ReadInsertedKeys()
+			execution.Writer.readInsertedKeys()
 		}
 		return txbody.EffectInserted, err
 	}
@@ -191,7 +194,7 @@ func (insert *insertPlan) updateDuplicate(execution *Execution, ctx *scalar.Cont
 func (writer Writer) insertOrFindDuplicate(schema *table.Schema, values []table.Value) ([]byte, error) {
 	err := writer.insertRow(schema, values)
 	if err == nil {
-		writer.Transaction.ReadInsertedKeys()
+		writer.readInsertedKeys()
 	}
 	duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err)
 	if !isDuplicate {

@@ -34,6 +34,8 @@ type Planner struct {
 	// RequirePrivileges checks privileges now and before each execution.
 	RequirePrivileges func(required account.Privileges, database, name string) error
 	AllowsDeferral    bool
+	// FindTemporaryTable returns the session's table of a name, or nil. The function may be nil.
+	FindTemporaryTable func(database, name string) *plan.TemporaryTable
 }
 
 // Plan is a statement that is ready to run. It is safe for concurrent use.
@@ -102,6 +104,9 @@ func (planner *Planner) resolveTarget(tableName ast.TableName, required account.
 	}
 	if err := planner.RequirePrivileges(required, name.Database, name.Table); err != nil {
 		return nil, err
+	}
+	if found := planner.findTemporaryTable(name.Database, name.Table); found != nil {
+		return found.Schema, nil
 	}
 	schema, err := ddl.FindSchema(planner.Catalog, name)
 	if sqlerror.HasCode(err, sqlerror.CodeWrongObjectType) {

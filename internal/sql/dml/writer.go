@@ -7,6 +7,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/policy"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/sql/temporary"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -28,6 +29,8 @@ type Writer struct {
 	PostponesForeignKeys bool
 	// Imports makes each insert use the table's import grant.
 	Imports bool
+	// TemporaryTables is nil unless the statement writes those.
+	TemporaryTables *temporary.Store
 
 	cascadeDepth int
 }
@@ -45,6 +48,11 @@ func (err rowError) Unwrap() error { return err.cause }
 // checkPermission checks that the table's policy allows the party a write of kind
 // txbody.Insert, txbody.Update or txbody.Delete.
 func (writer Writer) checkPermission(schema *table.Schema, kind txbody.WriteKind) error {
+	if isTemporary(schema) != (writer.TemporaryTables != nil) {
+		return errMixedTargets
+	} else if writer.TemporaryTables != nil {
+		return nil
+	}
 	verb, permission := "INSERT", schema.Policy.Insert
 	switch kind {
 	case txbody.Insert:
@@ -95,13 +103,15 @@ func (writer Writer) checkInsertedValues(schema *table.Schema, values []table.Va
 func (writer Writer) insertRow(schema *table.Schema, values []table.Value) error {
 	if err := writer.checkPermission(schema, txbody.Insert); err != nil {
 		return err
+	} else if stored := writer.TemporaryTables.GetTable(schema); stored != nil {
+		return attachValues(stored.Insert(values), values)
 	}
 	insert := (*txn.Transaction).Insert
 	if writer.Imports {
 		insert = (*txn.Transaction).Import
 	}
 	if err := insert(writer.Transaction, schema, values); err != nil {
-		return rowError{cause: err, values: slices.Clone(values)}
+		return attachValues(err, values)
 	}
 	// A duplicate key takes precedence, because an upsert or INSERT IGNORE then inserts no row. A denial thus depends on the keys' absence.
 	if err := writer.checkInsertedValues(schema, values); err != nil {
@@ -115,6 +125,8 @@ func (writer Writer) insertRow(schema *table.Schema, values []table.Value) error
 func (writer Writer) updateRow(schema *table.Schema, key []byte, values []table.Value, assigned table.ColumnSet) error {
 	if err := writer.checkPermission(schema, txbody.Update); err != nil {
 		return err
+	} else if stored := writer.TemporaryTables.GetTable(schema); stored != nil {
+		return attachValues(stored.Update(key, values, assigned), values)
 	}
 	before, err := writer.readConstrainedColumns(schema, key, assigned)
 	if err != nil {
@@ -124,7 +136,7 @@ func (writer Writer) updateRow(schema *table.Schema, key []byte, values []table.
 		return err
 	}
 	if err := writer.Transaction.Update(schema, key, values, assigned); err != nil {
-		return rowError{cause: err, values: slices.Clone(values)}
+		return attachValues(err, values)
 	} else if before == nil {
 		return nil
 	}
@@ -147,6 +159,8 @@ func (writer Writer) updateRow(schema *table.Schema, key []byte, values []table.
 func (writer Writer) deleteRow(schema *table.Schema, key []byte) error {
 	if err := writer.checkPermission(schema, txbody.Delete); err != nil {
 		return err
+	} else if stored := writer.TemporaryTables.GetTable(schema); stored != nil {
+		return stored.Delete(key)
 	}
 	before, err := writer.readConstrainedColumns(schema, key, table.AllColumns)
 	if err != nil {
@@ -192,7 +206,7 @@ func (writer Writer) readConstrainedColumns(schema *table.Schema, key []byte, as
 
 // readRow leaves the values of other columns NULL.
 func (writer Writer) readRow(schema *table.Schema, key []byte, columns table.ColumnSet) ([]table.Value, error) {
-	data, err := writer.Transaction.Get(schema, key, columns)
+	data, err := writer.getRow(schema, key, columns)
 	if err != nil || data == nil {
 		return nil, cmp.Or(err, txn.ErrRowNotFound)
 	}

@@ -27,8 +27,9 @@ type clientContext struct {
 	partyName string
 	database  string
 	// login determines the settings that Reset restores.
-	login   *wire.Login
-	objects namedObjects
+	login           *wire.Login
+	objects         namedObjects
+	temporaryTables *temporaryTables
 }
 
 // clientState is the part of a clientContext that Reset clears.

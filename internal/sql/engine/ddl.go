@@ -94,8 +94,12 @@ func (client *clientContext) isLoadingDump() bool {
 
 // planCommands plans statement on the catalog of the session's transaction.
 func (execution *execution) planCommands(statement *parse.Statement, membership *proof.Membership) (*ddl.Plan, error) {
+	return ddl.PlanStatement(execution.newSchemaEnvironment(membership), statement)
+}
+
+func (execution *execution) newSchemaEnvironment(membership *proof.Membership) ddl.Environment {
 	session := execution.session
-	return ddl.PlanStatement(ddl.Environment{
+	return ddl.Environment{
 		Cancel:  execution.scalar.Cancel,
 		Catalog: session.transaction.Catalog(), Membership: membership, Party: session.engine.node.Party(),
 		User: session.user, Database: session.database, SQLMode: session.Get(variable.SQLMode).Text(), TimeZone: session.TimeZone,
@@ -108,7 +112,7 @@ func (execution *execution) planCommands(statement *parse.Statement, membership 
 			}
 			return err
 		},
-	}, statement)
+	}
 }
 
 func (execution *execution) planDDL(statement *parse.Statement) (*ddl.Plan, error) {

@@ -20,7 +20,8 @@ func (engine *Engine) checkClients() error {
 // isMovable reports whether the client can use another node, and loses no transaction and no lock if the connection is
 // closed between statements.
 func (session *Session) isMovable() bool {
-	return session.login.CanFailOver && !session.isAdmitted && session.locks.holder == nil && session.PastSnapshot == nil
+	return session.login.CanFailOver && !session.isAdmitted && session.locks.holder == nil && session.PastSnapshot == nil &&
+		!session.temporaryTables.getStore().HasTables()
 }
 
 // evictSession refuses statement and closes the connection, if the node's clients must move to its siblings. A session

@@ -40,12 +40,10 @@ func (execution *execution) executeStatement(cached *statement) error {
 		return execution.executeExplain(cached, tree)
 	case *ast.Execute:
 		return execution.executeNamedStatement(tree)
-	case *ast.Insert, *ast.Update, *ast.Delete:
-		result, err = execution.executeRequest(cached, nil, func() (dml.Result, error) { return execution.dispatchWrite(cached) })
-	case *ast.Load:
-		result, err = execution.executeLoadData(cached, tree)
+	case *ast.Insert, *ast.Update, *ast.Delete, *ast.Load:
+		result, err = execution.executeRowWrite(cached)
 	case *ast.DDL, *ast.AlterTable, *ast.DBDDL:
-		err = execution.executeStandaloneRequest(cached, func() error { return session.executeDDL(statement) })
+		result, err = execution.executeSchemaStatement(cached)
 	case *ast.Set:
 		if err = execution.executeSet(cached, tree); err == nil {
 			err = session.dumps.validateForeignKeys(tree)

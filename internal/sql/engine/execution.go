@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/template"
+	"github.com/vinterhall/vinterdb/internal/sql/temporary"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -29,6 +30,8 @@ type execution struct {
 	// environment belongs to the current attempt.
 	environment execute.Environment
 	write       dml.Execution
+	// temporaryTarget is nil unless the statement writes temporary tables.
+	temporaryTarget *temporary.Store
 
 	// usedBytes includes planBytes, the estimate for a large statement's syntax tree and plan.
 	usedBytes, planBytes int64
@@ -45,6 +48,8 @@ type execution struct {
 	isListingLockedRows, hasSkippedSideEffect bool
 	// shownSnapshot is nil, or the state that SHOW describes without a read of the whole catalog.
 	shownSnapshot *state.Snapshot
+	// shownTemporaryTable is nil unless SHOW describes one.
+	shownTemporaryTable *table.Schema
 	// assignedID is the argument of LAST_INSERT_ID(expression), or 0.
 	assignedID    uint64
 	hasAssignedID bool

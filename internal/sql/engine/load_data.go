@@ -32,13 +32,13 @@ func (execution *execution) executeLoadData(cached *statement, tree *ast.Load) (
 			return result, err // After an overload or a lost connection, a fence could abort the client's retry.
 		}
 	}
-	result, err = execution.executeRequest(cached, file, func() (dml.Result, error) { return execution.loadFile(tree, readFile) })
+	result, err = execution.executeRequest(cached, file, func() (dml.Result, error) { return execution.loadFile(tree, execution.runSharedWrite, readFile) })
 	session.statement.hasCommit = false // The protocol allows no result set after a file, so there is no receipt row.
 	return result, err
 }
 
 // planLoad first declares the variables that receive fields, because their types are part of the plan.
-func (execution *execution) planLoad(tree *ast.Load) (*dml.Loader, error) {
+func (execution *execution) planLoad(tree *ast.Load) (loader *dml.Loader, _ error) {
 	session := execution.session
 	for _, column := range tree.Columns {
 		if name, isVariable := parse.GetLoadTarget(column); isVariable {
@@ -47,11 +47,24 @@ func (execution *execution) planLoad(tree *ast.Load) (*dml.Loader, error) {
 			}
 		}
 	}
-	return execution.newPlanner(session.database).newWritePlanner().PlanLoad(tree)
+	planner := execution.newPlanner(session.database)
+	if err := planner.planUntilStable(func() (err error) {
+		loader, err = planner.newWritePlanner().PlanLoad(tree)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return loader, planner.hideLookups()
 }
 
-func (execution *execution) loadFile(tree *ast.Load, readFile func() ([]byte, error)) (result dml.Result, err error) {
-	_, err = execution.runInTransaction(true, func() error {
+func (execution *execution) runSharedWrite(write func() error) error {
+	_, err := execution.runInTransaction(true, write)
+	return err
+}
+
+// loadFile passes each attempt to runWrite, which is runSharedWrite or runTemporaryWrite.
+func (execution *execution) loadFile(tree *ast.Load, runWrite func(func() error) error, readFile func() ([]byte, error)) (result dml.Result, err error) {
+	err = runWrite(func() error {
 		loader, err := execution.planLoad(tree)
 		if err != nil {
 			return err

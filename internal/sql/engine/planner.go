@@ -69,6 +69,9 @@ type variableType struct {
 
 func (planned *statementPlan) isValidFor(execution *execution) bool {
 	session, environment := execution.session, &execution.environment
+	if session.temporaryTables.hidesTableOf(planned) {
+		return false
+	}
 	if planned.catalog.Value() != environment.Transaction.Catalog() || planned.settings != session.Planning || !planned.signature.Accepts(environment.Parameters) {
 		return false
 	}
@@ -100,6 +103,8 @@ func (execution *execution) getPlan(cached *statement, tree ast.Statement) (*sta
 	planner := execution.newPlanner(cached.database)
 	if err := planner.planStatement(tree); err != nil {
 		return nil, err
+	} else if err := planner.hideLookups(); err != nil {
+		return nil, err
 	}
 	if !planner.dependsOnData {
 		execution.session.engine.statements.addPlan(cached, planner.statementPlan)
@@ -117,10 +122,13 @@ type planner struct {
 	// createdView is the view that a schema statement is about to store, or nil.
 	createdView *catalog.View
 	// dependsOnData is set if the plan is valid only for this execution.
-	dependsOnData bool
+	dependsOnData      bool
+	usesTemporaryTable bool
 	// tree is the argument of planStatement, or nil.
 	tree          ast.Statement
 	insertIDCalls *insertIDCalls
+	// writePlanner is nil unless the statement writes rows.
+	writePlanner *dml.Planner
 }
 
 func (execution *execution) newPlanner(database string) *planner {
@@ -143,7 +151,10 @@ func (planner *planner) planStatement(tree ast.Statement) (err error) {
 	case *ast.Set:
 		query, err = planner.bindSet(tree)
 	default:
-		planner.write, err = planner.newWritePlanner().PlanStatement(tree)
+		err = planner.planUntilStable(func() (err error) {
+			planner.write, err = planner.newWritePlanner().PlanStatement(tree)
+			return err
+		})
 		if err == nil && slices.ContainsFunc(planner.programs, (*execute.Program).HasLockOption) {
 			return sqlerror.NewNotSupportedError("SKIP LOCKED or NOWAIT in a statement that writes; lock the rows with a SELECT in the same transaction")
 		}
@@ -215,11 +226,12 @@ func (planner *planner) newBinder(resolver scalar.ResolverFunc) *bind.Binder {
 }
 
 func (planner *planner) newWritePlanner() *dml.Planner {
-	return &dml.Planner{
+	planner.writePlanner = &dml.Planner{
 		Catalog: planner.execution.environment.Transaction.Catalog(), Database: planner.database, AllowsDeferral: !planner.session.engine.disablesOptimizer,
-		NewBinder: planner.newBinder, BuildProgram: planner.buildWriteProgram, RequirePrivileges: planner.requirePrivileges,
+		NewBinder: planner.newBinder, BuildProgram: planner.buildWriteProgram, RequirePrivileges: planner.requireTargetPrivileges, FindTemporaryTable: planner.findTemporaryTable,
 		ReadInsertIDPerRow: func() { planner.recordInsertIDRead().isAlwaysVolatile = true },
 	}
+	return planner.writePlanner
 }
 
 func (planner *planner) buildProgram(query *plan.Query) (*execute.Program, error) {

@@ -32,8 +32,8 @@ func newUnknownTableError(database, name string) error {
 	return sqlerror.NewError(sqlerror.CodeUnknownTable, "Table '%s.%s' doesn't exist", database, name)
 }
 
-// FindRelation implements bind.Catalog.
-func (planner *planner) FindRelation(database, name string, asOf *scalar.Expr) (bind.Relation, error) {
+// findSharedRelation is FindRelation without the session's temporary tables.
+func (planner *planner) findSharedRelation(database, name string, asOf *scalar.Expr) (bind.Relation, error) {
 	if strings.EqualFold(database, introspect.Database) || strings.EqualFold(database, catalog.SystemDatabase) {
 		virtual, err := planner.findVirtualTable(database, name)
 		if err == nil && virtual == nil {
@@ -118,6 +118,10 @@ func (execution *execution) Snapshot() *state.Snapshot {
 }
 
 func (execution *execution) Transaction() *txn.Transaction { return execution.environment.Transaction }
+
+func (execution *execution) GetShownTemporaryTable() *table.Schema {
+	return execution.shownTemporaryTable
+}
 
 func (execution *execution) User() *account.Account { return execution.session.user }
 

@@ -5,13 +5,15 @@ import (
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/sql/temporary"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 type savepoint struct {
-	name string
-	mark txn.Savepoint
+	name          string
+	mark          txn.Savepoint
+	temporaryMark temporary.Savepoint
 	// statementCount is the index of the first of requestState.statements that a rollback has to undo.
 	statementCount int
 }
@@ -29,7 +31,9 @@ func (session *Session) addSavepoint(name string) error {
 	}
 	_, err := session.runStatement(false, func(transaction *txn.Transaction) error {
 		if session.isInTransaction() {
-			session.savepoints = append(session.savepoints, savepoint{name: name, mark: transaction.Savepoint(), statementCount: len(session.request.statements)})
+			session.savepoints = append(session.savepoints, savepoint{
+				name: name, mark: transaction.Savepoint(), temporaryMark: session.temporaryWrites.Savepoint(), statementCount: len(session.request.statements),
+			})
 		}
 		return nil
 	})
@@ -45,6 +49,7 @@ func (control *transactionControl) endSavepoint(name string, rollsBack bool) err
 	if rollsBack {
 		target := &control.savepoints[index]
 		control.transaction.RollbackTo(target.mark)
+		control.temporaryWrites.RollbackTo(target.temporaryMark)
 		for ; target.statementCount < len(control.request.statements); target.statementCount++ {
 			control.request.statements[target.statementCount].IsUndone = true
 		}

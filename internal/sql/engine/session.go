@@ -98,6 +98,7 @@ func (session *Session) Reset() error {
 	session.Rollback()
 	session.releaseNamedLocks()
 	session.objects.removeAll()
+	session.removeTemporaryTables()
 	session.swapState(sessionState{})
 	session.updateAdmission()
 	return session.resetSettings()
@@ -129,6 +130,7 @@ func (session *Session) Close() {
 	session.Rollback()
 	session.releaseNamedLocks()
 	session.objects.removeAll()
+	session.removeTemporaryTables()
 	session.engine.mutex.Lock()
 	defer session.engine.mutex.Unlock()
 	delete(session.engine.sessions, session.id)
@@ -201,6 +203,9 @@ func (session *Session) AssignAutoIncrement(schema *table.Schema, rows [][]table
 				values[ordinal] = table.Value{}
 			}
 		}
+	}
+	if stored := session.temporaryTables.getStore().GetTable(schema); stored != nil {
+		return dml.AssignAutoIncrement(session.Context(), stored, schema, rows, true)
 	}
 	return dml.AssignAutoIncrement(session.Context(), session.recording, schema, rows, session.ReservesAutoIncrement)
 }

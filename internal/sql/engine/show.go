@@ -25,6 +25,7 @@ func (execution *execution) executeShow(tree *ast.Show) error {
 		return session.replies.showWarnings(tree, kind == "errors")
 	}
 	var names, row []string
+	defer func() { execution.shownTemporaryTable = nil }()
 	if _, err := execution.runInTransaction(false, func() (err error) {
 		if kind != "variables" && kind != "status" && kind != "processlist" {
 			session.keepTransaction()
@@ -93,6 +94,8 @@ func (execution *execution) describeDefinition(tree *ast.Show) (columnNames, row
 	name, err := ddl.QualifyName(tree.Table, session.database)
 	if err != nil {
 		return nil, nil, err
+	} else if stored := execution.shownTemporaryTable; stored != nil && strings.EqualFold(tree.Type, ast.CreateTableStr) {
+		return []string{"Table", "Create Table"}, []string{stored.Name, ddl.FormatCreateTable(stored, nil, nil, 0, session.TimeZone)}, nil
 	} else if catalog.IsReservedDatabase(name.Database) {
 		return execution.describeVirtualTable(name)
 	} else if !session.user.CanSee(account.NewScope(name.Database, name.Table)) {
@@ -170,6 +173,10 @@ func (execution *execution) selectShownSnapshot(tree *ast.Show) error {
 // readShownTable makes a statement that describes one stored table read only its definition, and not the whole catalog.
 func (execution *execution) readShownTable(tree *ast.Show) error {
 	database := cmp.Or(cmp.Or(tree.ShowTablesOpt, &ast.ShowTablesOpt{}).DbName, tree.Database, tree.Table.DbQualifier.String(), execution.session.database)
+	if stored := execution.session.temporaryTables.findTable(database, tree.Table.Name.String()); stored != nil {
+		execution.shownSnapshot, execution.shownTemporaryTable = execution.Snapshot(), stored.Schema
+		return nil
+	}
 	schema := execution.Snapshot().Catalog().FindSchema(database, tree.Table.Name.String())
 	if schema == nil {
 		execution.shownSnapshot = nil

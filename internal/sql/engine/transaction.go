@@ -136,6 +136,7 @@ func (session *Session) commitImplicitly() error {
 		return nil
 	}
 	if !session.hasWriteStatement {
+		session.temporaryWrites.Commit()
 		session.Rollback()
 		return nil
 	}
@@ -156,7 +157,11 @@ func (session *Session) Commit() error {
 			session.statement = statementState{hasSnapshot: true, height: session.engine.node.Store().Height(), isStale: isStale}
 		}
 	}
-	return session.commitRequest()
+	err := session.commitRequest()
+	if err == nil {
+		session.temporaryWrites.Commit()
+	}
+	return err
 }
 
 // Rollback ends the transaction without committing it.

@@ -9,6 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/sql/settings"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/sql/temporary"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -49,6 +50,8 @@ type transactionState struct {
 	// hasWithheldThreshold says that a write read a row only to keep a threshold out of the ledger.
 	hasWithheldThreshold bool
 	request              requestState
+	// temporaryWrites is nil unless the transaction has written temporary tables.
+	temporaryWrites *temporary.Store
 	// foreignView is nil, or the plan.Query.ForeignConfidentialView of a statement.
 	foreignView *catalog.View
 	// recording is nil until a statement runs in a read-write transaction.
@@ -141,5 +144,6 @@ func (control *transactionControl) setPrunedReadContext(ctx context.Context) {
 func (control *transactionControl) endTransaction() {
 	control.closeTransaction()
 	control.releaseRecording()
+	control.temporaryWrites.RollbackTo(0)
 	control.transactionState = transactionState{}
 }

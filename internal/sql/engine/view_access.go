@@ -28,7 +28,7 @@ func newViewAccessError(subject string) error {
 
 // FindRelation implements bind.Catalog.
 func (access viewAccess) FindRelation(database, name string, asOf *scalar.Expr) (bind.Relation, error) {
-	found, err := access.planner.FindRelation(database, name, asOf)
+	found, err := access.findSharedRelation(database, name, asOf)
 	switch {
 	case err != nil || found.Virtual == nil:
 		return found, err

@@ -30,6 +30,7 @@ func (execution *execution) beginWrite() *dml.Execution {
 		write.Reset()
 	}
 	write.Environment, write.Session, write.Writer = execution.environment, session, session.Writer()
+	write.Writer.TemporaryTables = execution.temporaryTarget
 	write.RepeatedRowCount, write.RepeatedParameters = execution.template.RepeatedRowCount, execution.template.RepeatedParameters
 	write.PublishesConditions, write.LocksInScans = session.PublishesConditions, true
 	return write

@@ -58,7 +58,7 @@ func (executor *executor) buildAggregate(node *plan.Aggregate, emit func() error
 // emitRowCount takes COUNT(*) from the snapshot, unless the transaction has written to the table.
 func (groups *groupTable) emitRowCount() (isCounted bool, _ error) {
 	source := groups.node.CountedTable
-	if source == nil || len(groups.rows.slots) > 0 {
+	if source == nil || source.Temporary != nil || len(groups.rows.slots) > 0 {
 		return false, nil
 	}
 	reader, err := groups.getReader(source).DelegateScan(source.Schema, state.Range{}, 0)

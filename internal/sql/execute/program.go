@@ -138,7 +138,9 @@ func (pooled *instance) openTables() error {
 		}
 	}
 	for _, source := range pooled.program.query.Tables {
-		if source.AsOf == nil {
+		if source.Temporary != nil {
+			continue
+		} else if source.AsOf == nil {
 			if err := pooled.transaction.ReadSchema(source.Schema); err != nil {
 				return err
 			}

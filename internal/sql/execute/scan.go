@@ -156,6 +156,8 @@ func (scan *scanOperator) readPaths(paths []plan.IndexPath) (err error) {
 func (scan *scanOperator) readSpan(read *span) error {
 	if err := scan.countRow(); err != nil {
 		return err
+	} else if scan.node.Table.Temporary != nil {
+		return scan.readTemporarySpan(read)
 	}
 	if scan.allowsCache && !scan.builder.isInexact {
 		if cache := scan.countLookup(); cache != nil {

@@ -25,6 +25,8 @@ type Session interface {
 	User() *account.Account
 	// ReadCatalog returns the snapshot whose objects the statement lists, and records the read.
 	ReadCatalog() (*state.Snapshot, error)
+	// GetShownTemporaryTable returns the temporary table that a SHOW statement describes, or nil.
+	GetShownTemporaryTable() *table.Schema
 	// Transaction returns the statement's transaction.
 	Transaction() *txn.Transaction
 	// DescribeView returns the columns of a view.

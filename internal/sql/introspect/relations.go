@@ -44,6 +44,9 @@ func listDatabases(session Session, objects *catalog.Catalog) []*catalog.Databas
 
 // listRelations returns the tables and views of a database that the user may see, by name.
 func listRelations(session Session, objects *catalog.Catalog, database string) (relations []relation) {
+	if shown := session.GetShownTemporaryTable(); shown != nil && shown.Database == database {
+		return []relation{{database: database, name: shown.Name, schema: shown}}
+	}
 	var virtualTables []*plan.VirtualTable
 	switch database {
 	case Database:

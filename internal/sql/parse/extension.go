@@ -18,7 +18,7 @@ var unsupportedStatements = []string{
 
 // unsupportedObjects are refused after CREATE, ALTER and DROP.
 var unsupportedObjects = []string{
-	"TEMPORARY TABLE", "TRIGGER", "PROCEDURE", "FUNCTION", "EVENT", "SEQUENCE", "ROLE", "TABLESPACE", "SERVER",
+	"TRIGGER", "PROCEDURE", "FUNCTION", "EVENT", "SEQUENCE", "ROLE", "TABLESPACE", "SERVER",
 	"FULLTEXT INDEX", "SPATIAL", "IGNORE TABLE", "OR REPLACE TABLE",
 }
 
@@ -86,6 +86,10 @@ func (statement *Statement) parseTableClauses(cursor *cursor, isAlter bool) erro
 				return sqlerror.NewNotSupportedError("several CONVERT TO clauses in one ALTER TABLE")
 			}
 			statement.conversionNumber = clauseNumber
+		case isAlter && cursor.accept("ENGINE"):
+			if cursor.accept("="); IsMemoryEngine(strings.Trim(cursor.current.text, "`'\"")) {
+				return ErrMemoryEngine
+			}
 		case isAlter && cursor.accept("ALTER INDEX"):
 			return sqlerror.NewNotSupportedError("ALTER INDEX")
 		case cursor.accept("ENCRYPTION =") || cursor.accept("ENCRYPTED ="):

@@ -1,6 +1,10 @@
 package parse
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+)
 
 // tableOptions have a value of one token.
 var tableOptions = strings.Fields(`auto_increment autoextend_size avg_row_length charset checksum collate comment compression delay_key_write
@@ -67,4 +71,12 @@ func skipOptionValue(cursor *cursor) (value token) {
 		value = cursor.advance()
 	}
 	return value
+}
+
+// ErrMemoryEngine refuses a shared table that its author may take for a local one.
+var ErrMemoryEngine = sqlerror.NewNotSupportedError("ENGINE=MEMORY for a shared table, whose rows every party receives and keeps; use CREATE TEMPORARY TABLE for private rows")
+
+// IsMemoryEngine reports whether name is MEMORY or its synonym.
+func IsMemoryEngine(name string) bool {
+	return strings.EqualFold(name, "memory") || strings.EqualFold(name, "heap")
 }

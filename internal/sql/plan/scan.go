@@ -14,6 +14,8 @@ type Table struct {
 	Alias  string
 	// FirstSlot is the slot of the column with ordinal 0. KeySlot follows the columns, and holds the encoded primary key.
 	FirstSlot, KeySlot int
+	// Temporary is nil for a shared table.
+	Temporary *TemporaryTable
 	// AsOf is nil for the transaction's own snapshot.
 	AsOf *scalar.Expr
 	// SizeClass is ClassifySize of the row count at planning.

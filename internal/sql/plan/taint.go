@@ -75,7 +75,8 @@ func (taint *Taint) IsUsedBy(root Node, expressions []*scalar.Expr) (isUsed bool
 	}
 	WalkAll(&Project{Input: root, Values: expressions}, func(node Node, parts Parts) {
 		scan, isVirtual := node.(*VirtualScan)
-		isUsed = isUsed || isVirtual && len(scan.Table.ConfidentialColumns) > 0
+		stored, isStored := node.(*Scan)
+		isUsed = isUsed || isVirtual && len(scan.Table.ConfidentialColumns) > 0 || isStored && stored.Table.getSelectionSecrecy() != Public
 		for _, expression := range parts.Expressions {
 			expression.Walk(visit)
 		}
@@ -112,6 +113,7 @@ func (taint *Taint) traceNode(node Node, iterations map[int]*Recursion) {
 	}
 	switch node := node.(type) {
 	case *Scan:
+		summary.selection = max(summary.selection, node.Table.getSelectionSecrecy())
 	case *Project:
 		for index, slot := range node.Slots {
 			taint.MarkSlot(slot, taint.GetSecrecy(node.Values[index]))

@@ -48,6 +48,7 @@ const (
 	CodeUnknownDeleteTarget        Code = 1109
 	CodeColumnSpecifiedTwice       Code = 1110
 	CodeInvalidAggregateUse        Code = 1111
+	CodeTableFull                  Code = 1114
 	CodeTooManyTables              Code = 1116
 	CodeTooManyColumns             Code = 1117
 	CodeRowTooLarge                Code = 1118
