@@ -4,7 +4,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 missing_packages=()
-for package in mariadb-client mariadb-server sysbench python3-pymysql libmariadb-java \
+for package in mariadb-client mariadb-server sysbench python3-pymysql libmariadb-java odbc-mariadb python3-pyodbc \
   python3-django python3-mysqldb python3-alembic ruby-activerecord ruby-mysql2; do
   if [[ $(dpkg-query --show --showformat '${db:Status-Status}' "$package" 2>/dev/null) != installed ]]; then
     missing_packages+=("$package")

@@ -39,6 +39,8 @@ func TestClients(t *testing.T) {
 		"rails":      testActiveRecord,
 		"typeorm":    testTypeORM,
 		"jdbc":       testJDBC,
+		"odbc":       testODBC,
+		"past_dump":  testPastDump,
 		"examples":   testExamples,
 		"import":     testImportCommand,
 		"load_data":  testLoadData,

@@ -47,6 +47,12 @@ func testPyMySQL(t *testing.T, db *database) {
 	db.requireCommittedReceipt(db.runProgram("", python, "pymysql_client.py"))
 }
 
+func testODBC(t *testing.T, db *database) {
+	const findDriver = "import pyodbc; assert 'MariaDB Unicode' in pyodbc.drivers()"
+	clustertest.RequireDependency(t, "pyodbc with MariaDB Connector/ODBC", exec.Command(python, "-c", findDriver).Run())
+	db.requireCommittedReceipt(db.runProgram("", python, "odbc_client.py"))
+}
+
 func testJDBC(t *testing.T, db *database) {
 	const driverPath = "/usr/share/java/mariadb-java-client.jar"
 	_, err := os.Stat(driverPath)

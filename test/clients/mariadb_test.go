@@ -50,7 +50,7 @@ func testShell(t *testing.T, db *database) {
 }
 
 // dumpDetails matches the parts of a dump that differ between copies of a database.
-var dumpDetails = regexp.MustCompile(` AUTO_INCREMENT=\d+|test_dump\w*`)
+var dumpDetails = regexp.MustCompile(` /\* ledger height \d+ \*/| AUTO_INCREMENT=\d+|test_dump\w*`)
 
 func testDump(t *testing.T, source *database) {
 	content, err := os.ReadFile("testdata/all_types.sql")
@@ -80,6 +80,19 @@ func testDump(t *testing.T, source *database) {
 		_, err = restored.Exec("INSERT INTO deliveries (id, supplier_id) VALUES (9, -1)")
 		require.EqualValues(t, 1452, sqlclient.GetErrorNumber(err), "the restored foreign key must be enforced")
 	}
+}
+
+// testPastDump dumps a state again after its tables have changed, by the height that the first dump recorded.
+func testPastDump(t *testing.T, db *database) {
+	content, err := os.ReadFile("testdata/all_types.sql")
+	require.NoError(t, err)
+	db.runMariaDBTool(string(content), "mariadb")
+	expected := db.runMariaDBTool("", "mariadb-dump", "--skip-comments", "--single-transaction")
+	height := regexp.MustCompile(`/\* ledger height (\d+) \*/`).FindStringSubmatch(expected)
+	require.NotNil(t, height, expected)
+	db.runMariaDBTool("DROP VIEW supplier_totals; DROP TABLE deliveries; ALTER TABLE suppliers ADD rating INT; DELETE FROM suppliers; CREATE TABLE later (id INT)", "mariadb")
+	require.Equal(t, expected, db.runMariaDBTool("", "mariadb-dump", "--skip-comments", "--single-transaction", "--user="+db.user+"+as_of="+height[1]))
+	require.Contains(t, db.runMariaDBTool("", "mariadb-dump"), "/* ledger height ")
 }
 
 // testLongDump loads a default dump of a narrow table, whose INSERT statements exceed max_transaction_writes.

@@ -50,6 +50,8 @@ type execution struct {
 	shownSnapshot *state.Snapshot
 	// shownTemporaryTable is nil unless SHOW describes one.
 	shownTemporaryTable *table.Schema
+	// savedVariables is nil until the attempt evaluates :=.
+	savedVariables *savedVariables
 	// assignedID is the argument of LAST_INSERT_ID(expression), or 0.
 	assignedID    uint64
 	hasAssignedID bool
@@ -91,7 +93,7 @@ func (execution *execution) release() {
 		return
 	}
 	execution.template.Reset()
-	execution.text = ""
+	execution.text, execution.savedVariables = "", nil
 	if execution.write.Session != nil {
 		execution.write.Reset()
 	}
@@ -108,6 +110,9 @@ func (execution *execution) beginAttempt(ctx context.Context, transaction *txn.T
 	environment.Parameters, environment.Transaction, environment.MaxRecursionDepth = execution.template.Parameters, transaction, session.MaxRecursionDepth
 	execution.usedBytes, execution.assignedID, execution.hasAssignedID = execution.planBytes, 0, false
 	execution.checksum, execution.hasSideEffects, environment.ClaimedKeys = 0, false, nil
+	if execution.savedVariables != nil {
+		execution.restoreVariables()
+	}
 	session.recording.rewindInputs(statement)
 	transaction.SetContext(ctx)
 	transaction.SetKeyring(session.engine.node.Keyring())

@@ -9,6 +9,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
+	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -87,6 +88,9 @@ func newProperty(resultType scalar.Type, getValue func(*Session) table.Value) se
 
 // bindSessionFunction returns nil unless call names one of sessionFunctions.
 func (planner *planner) bindSessionFunction(binder *scalar.Binder, call *ast.FuncExpr) (*scalar.Expr, error) {
+	if name, value := parse.SplitAssignment(call); value != nil {
+		return planner.bindAssignment(binder, name, value)
+	}
 	sources, isPlain := scalar.ListArguments(call.Exprs)
 	isPlain = isPlain && call.Qualifier.IsEmpty() && !call.Distinct && call.Over == nil
 	name := strings.ToLower(call.Name.String())

@@ -38,7 +38,7 @@ func (execution *execution) executeLoadData(cached *statement, tree *ast.Load) (
 }
 
 // planLoad first declares the variables that receive fields, because their types are part of the plan.
-func (execution *execution) planLoad(tree *ast.Load) (loader *dml.Loader, _ error) {
+func (execution *execution) planLoad(tree *ast.Load) (*dml.Loader, error) {
 	session := execution.session
 	for _, column := range tree.Columns {
 		if name, isVariable := parse.GetLoadTarget(column); isVariable {
@@ -48,10 +48,8 @@ func (execution *execution) planLoad(tree *ast.Load) (loader *dml.Loader, _ erro
 		}
 	}
 	planner := execution.newPlanner(session.database)
-	if err := planner.planUntilStable(func() (err error) {
-		loader, err = planner.newWritePlanner().PlanLoad(tree)
-		return err
-	}); err != nil {
+	loader, err := planUntilStable(planner, func() (*dml.Loader, error) { return planner.newWritePlanner().PlanLoad(tree) })
+	if err != nil {
 		return nil, err
 	}
 	return loader, planner.hideLookups()

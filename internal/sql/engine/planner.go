@@ -127,6 +127,9 @@ type planner struct {
 	// tree is the argument of planStatement, or nil.
 	tree          ast.Statement
 	insertIDCalls *insertIDCalls
+	// assignedTypes has the types of the variables that := assigns, and widenCount counts its changes.
+	assignedTypes map[string]scalar.Type
+	widenCount    int
 	// writePlanner is nil unless the statement writes rows.
 	writePlanner *dml.Planner
 }
@@ -147,14 +150,11 @@ func (planner *planner) planStatement(tree ast.Statement) (err error) {
 	var query *plan.Query
 	switch tree := tree.(type) {
 	case ast.SelectStatement:
-		query, err = planner.bindSelect(tree)
+		query, err = planUntilStable(planner, func() (*plan.Query, error) { return planner.bindSelect(tree) })
 	case *ast.Set:
-		query, err = planner.bindSet(tree)
+		query, err = planUntilStable(planner, func() (*plan.Query, error) { return planner.bindSet(tree) })
 	default:
-		err = planner.planUntilStable(func() (err error) {
-			planner.write, err = planner.newWritePlanner().PlanStatement(tree)
-			return err
-		})
+		planner.write, err = planUntilStable(planner, func() (dml.Plan, error) { return planner.newWritePlanner().PlanStatement(tree) })
 		if err == nil && slices.ContainsFunc(planner.programs, (*execute.Program).HasLockOption) {
 			return sqlerror.NewNotSupportedError("SKIP LOCKED or NOWAIT in a statement that writes; lock the rows with a SELECT in the same transaction")
 		}
@@ -173,6 +173,17 @@ func (planner *planner) planStatement(tree ast.Statement) (err error) {
 	}
 	planner.query, err = planner.buildProgram(query)
 	return err
+}
+
+// planUntilStable repeats build while it changes what it has itself assumed: the secrecy of temporary columns, or the types
+// of the variables that := assigns.
+func planUntilStable[Plan any](planner *planner, build func() (Plan, error)) (Plan, error) {
+	for tables := planner.session.temporaryTables; ; planner.programs = nil {
+		changeCount := tables.countRaises() + planner.widenCount
+		if built, err := build(); err != nil || tables.countRaises()+planner.widenCount == changeCount {
+			return built, err
+		}
+	}
 }
 
 func (planner *planner) bindSelect(tree ast.SelectStatement) (_ *plan.Query, err error) {

@@ -147,7 +147,7 @@ func TestFailedMaintenanceOrSessionStatementKeepsTheKey(t *testing.T) {
 	_, client := connectOrderClient(t, proof.FormatVersion)
 	for _, text := range []string{
 		"CHECKSUM TABLE orders", "CHECK TABLE orders", "OPTIMIZE TABLE orders", "REPAIR TABLE orders", "HELP 'select'", "HANDLER orders OPEN", "XA RECOVER",
-		"DROP PREPARE missing", "DROP TEMPORARY TABLE IF EXISTS missing", "CREATE TEMPORARY TABLE copies (id INT PRIMARY KEY)",
+		"DROP PREPARE missing", "DROP TEMPORARY TABLE missing", "CREATE TEMPORARY TABLE copies (id INT, id INT)",
 	} {
 		assert.Regexp(t, `^error \d+; affected 0; payment$`, client.runRequest("payment", text, "ROLLBACK", "SELECT @@idempotency_key"), "text=%q", text)
 	}

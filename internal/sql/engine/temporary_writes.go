@@ -140,16 +140,6 @@ func (planner *planner) requireTargetPrivileges(required account.Privileges, dat
 	return planner.requirePrivileges(required, database, name)
 }
 
-// planUntilStable repeats planWrite while that raises the secrecy of temporary columns, which the statement may also read.
-func (planner *planner) planUntilStable(planWrite func() error) error {
-	for tables := planner.session.temporaryTables; ; planner.programs = nil {
-		raiseCount := tables.countRaises()
-		if err := planWrite(); err != nil || tables.countRaises() == raiseCount {
-			return err
-		}
-	}
-}
-
 // hideLookups precedes a statement that uses a temporary table, whose values can become keys and bounds of shared tables.
 // If the transaction commits, it publishes a read of those whole tables instead.
 func (planner *planner) hideLookups() error {

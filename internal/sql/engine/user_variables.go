@@ -60,6 +60,9 @@ func (planner *planner) bindVariable(source *ast.ColName) (*scalar.Expr, error) 
 	}
 	name = foldVariableName(name)
 	stored := planner.session.objects.variables[name]
+	if readType, isAssigned := planner.assignedTypes[name]; isAssigned && readType.Kind != 0 {
+		return bindAssignedVariable(name, readType, stored.secrecy), nil
+	}
 	planner.variableTypes = append(planner.variableTypes, variableType{name, stored.valueType.Type, stored.secrecy})
 	call := scalar.Call{Name: "@" + name, Type: stored.valueType.WithNullable(true), Evaluate: func(ctx *scalar.Context, _ *scalar.Expr) table.Value {
 		return getExecution(ctx).session.objects.variables[name].value

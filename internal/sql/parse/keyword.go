@@ -42,19 +42,21 @@ func (statement *Statement) parseTreeOrAbandon(ctx context.Context, options Opti
 }
 
 // parseTree sets Tree. After a syntax error it edits Text and tries again: it removes redundant parentheses around
-// queries, rewrites SUBSTRING, frame offsets, nested joins, EXISTS or index types, or quotes the one of
+// queries, rewrites :=, SUBSTRING, frame offsets, nested joins, EXISTS or index types, or quotes the one of
 // nonReservedWords at or just after which the parser has stopped.
 func (statement *Statement) parseTree(options Options) error {
 	var firstErr error
 	for range maxQuotedWords {
 		tree, err := ast.ParseWithOptions(context.Background(), statement.Text, options)
 		statement.Tree = tree
-		if err == nil {
+		if err == nil && strings.Contains(statement.Text, assignmentMarker+"(@") {
+			return statement.buildAssignments()
+		} else if err == nil {
 			return nil
 		}
 		syntaxError, _ := vterrors.AsSyntaxError(err)
 		firstErr = cmp.Or(firstErr, err)
-		isEdited := len(statement.Text) <= maxRepairedSize && (statement.removeQueryParentheses(options) ||
+		isEdited := len(statement.Text) <= maxRepairedSize && (statement.markAssignments(options) || statement.removeQueryParentheses(options) ||
 			statement.replaceSubstringKeywords(options) || statement.markFractionalOffsets(options) ||
 			statement.parenthesizeNestedJoins(options) || statement.quoteWordBefore(syntaxError.Position-1, options) ||
 			statement.parenthesizeExists(options) || statement.removeLeadingIndexTypes(options))

@@ -165,6 +165,7 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 	lexer := lexer{text: text, ansiQuotes: options.AnsiQuotes}
 	path := make([]pathSize, 1, 8)
 	editor := tokenizerEditor{text: text}
+	var escapes escapeEditor
 	var edits []edit
 	var beforePrevious, previous token
 	first := lexer.readToken()
@@ -172,7 +173,7 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 		top := &path[len(path)-1]
 		top.own++
 		edits = appendQueryEdits(edits, beforePrevious, previous, current)
-		if err := editor.visitToken(beforePrevious, previous, current); err != nil {
+		if err := cmp.Or(editor.visitToken(beforePrevious, previous, current), escapes.visitToken(beforePrevious, previous, current)); err != nil {
 			return "", err
 		}
 		if !first.matchesAny("create", "alter") { // MySQL ignores the hints of a view.
@@ -221,8 +222,10 @@ func (statement *Statement) scanText(ctx context.Context, text string, options O
 	}
 	if lexer.hasUnterminatedText {
 		return "", sqlerror.NewError(sqlerror.CodeSyntax, "Syntax error: a string, identifier or comment is not terminated")
+	} else if err := escapes.checkEnd(); err != nil {
+		return "", err
 	}
-	statement.Text = applyEdits(text, first.offset, max(first.offset, previous.getEnd()), append(edits, editor.edits...))
+	statement.Text = applyEdits(text, first.offset, max(first.offset, previous.getEnd()), slices.Concat(edits, editor.edits, escapes.edits))
 	statement.markPlaceholderView(text[:first.offset])
 	statement.TransactionHintCount = lexer.transactionHintCount
 	end := lexer.offset

@@ -69,6 +69,9 @@ func SplitQuantifier(operand ast.Expr) (query *ast.Subquery, isAll bool) {
 
 // RestoreQuerySyntax returns parsed or formatted text with MySQL's spelling of WITH ROLLUP, ANY, ALL and frame offsets.
 func RestoreQuerySyntax(text string) string {
+	if strings.Contains(text, assignmentMarker) {
+		text = markedAssignment.ReplaceAllString(text, "$1 :=")
+	}
 	if !strings.Contains(text, "()") {
 		return text
 	}
