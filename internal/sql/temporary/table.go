@@ -119,14 +119,15 @@ func (stored *Table) Delete(key []byte) error {
 // replaceRow writes values in place of the row at oldKey, or as a new row if that is empty.
 func (stored *Table) replaceRow(oldKey string, values []table.Value) error {
 	schema := stored.Schema
-	if err := txn.EvaluateChecks(&stored.evaluator, schema, values); err != nil {
-		return err
-	}
 	size := 2 * undoOverhead
 	for _, index := range schema.ListIndexes() {
 		stored.scratch = schema.AppendIndexKey(stored.scratch[:0], index, values)
 		if err := stored.checkKey(index, stored.scratch, oldKey, index.Unique && !index.HasNull(values)); err != nil {
 			return err
+		} else if index.ID == table.PrimaryIndex { // As in a shared table, only a duplicate primary key precedes a failed check.
+			if err := txn.EvaluateChecks(&stored.evaluator, schema, values); err != nil {
+				return err
+			}
 		}
 		size += entryOverhead + len(stored.scratch)
 	}
