@@ -43,6 +43,7 @@ check.assertIn(("id",), list_rows(cursor.rowIdColumns("makers", catalog), "colum
 check.assertIn(("DECIMAL",), list_rows(cursor.getTypeInfo(), "type_name"))
 check.assertEqual([], list_rows(cursor.procedures()))
 check.assertEqual([], list_rows(cursor.procedureColumns()))
+connection.rollback()  # A transaction that has read the catalog conflicts with the schema changes of other tests.
 
 # Parameters, results and transactions.
 sale = (1, 1, decimal.Decimal("41.50"), 0.1, datetime.date(2020, 3, 1), datetime.datetime(2020, 3, 1, 10, 0, 0, 1000), True, b"\x00\xff")
