@@ -21,12 +21,29 @@ type Formatter struct {
 
 // AppendObject appends an encoded row as a JSON object with all columns, in their order. A binary string is 0x and
 // hexadecimal digits. A confidential value that cannot be decrypted is the object {"unreadable": reason}.
-func (formatter *Formatter) AppendObject(buffer []byte, schema *table.Schema, row []byte) (_ []byte, err error) {
+func (formatter *Formatter) AppendObject(buffer []byte, schema *table.Schema, row []byte) ([]byte, error) {
+	separator := byte('{')
+	err := formatter.VisitValues(schema, row, func(column *table.Column, value table.Value, unreadableReason string) {
+		buffer, separator = append(AppendString(append(buffer, separator), column.Name), ':'), ','
+		switch {
+		case unreadableReason != "":
+			buffer = append(AppendString(append(buffer, `{"unreadable":`...), unreadableReason), '}')
+		case value.IsNull():
+			buffer = append(buffer, "null"...)
+		default:
+			formatter.text = column.Type.AppendPrintableText(formatter.text[:0], value)
+			buffer = AppendString(buffer, formatter.text)
+		}
+	})
+	return append(buffer, '}'), err
+}
+
+// VisitValues calls visit for each column that AppendObject shows. value is valid only if unreadableReason is empty.
+func (formatter *Formatter) VisitValues(schema *table.Schema, row []byte, visit func(column *table.Column, value table.Value, unreadableReason string)) (err error) {
 	formatter.values = slices.Grow(formatter.values[:0], len(schema.Columns))[:len(schema.Columns)]
 	if err := schema.DecodeRow(formatter.values, row); err != nil {
-		return buffer, err
+		return err
 	}
-	separator := byte('{')
 	for ordinal, value := range formatter.values {
 		column, reason := &schema.Columns[ordinal], ""
 		if column.Hidden && (formatter.OmitsHiddenKey || schema.IsCellColumn(column.ID)) {
@@ -35,21 +52,12 @@ func (formatter *Formatter) AppendObject(buffer []byte, schema *table.Schema, ro
 			reason = "not_disclosed"
 		} else if value.IsSealed() {
 			if value, reason, err = formatter.OpenValue(schema, ordinal, value); err != nil {
-				return buffer, err
+				return err
 			}
 		}
-		buffer, separator = append(AppendString(append(buffer, separator), column.Name), ':'), ','
-		switch {
-		case reason != "":
-			buffer = append(AppendString(append(buffer, `{"unreadable":`...), reason), '}')
-		case value.IsNull():
-			buffer = append(buffer, "null"...)
-		default:
-			formatter.text = column.Type.AppendPrintableText(formatter.text[:0], value)
-			buffer = AppendString(buffer, formatter.text)
-		}
+		visit(column, value, reason)
 	}
-	return append(buffer, '}'), nil
+	return nil
 }
 
 // AppendString appends what json.Marshal returns for text as a string.

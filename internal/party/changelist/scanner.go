@@ -2,6 +2,10 @@
 package changelist
 
 import (
+	"cmp"
+	"maps"
+	"slices"
+
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -21,6 +25,8 @@ type Scanner struct {
 	// named is keyed by folded name, and current holds those of its definitions that have not ended.
 	named   map[history.Name][]*history.Definition
 	current map[proof.VersionIndex]*history.Definition
+	// databases has the folded names of those in which each name is added to named at its first definition.
+	databases []string
 }
 
 // NewScanner returns a scanner that has read nothing.
@@ -33,6 +39,22 @@ func NewScanner(ledgerStore *ledger.Store, stateStore *state.Store, names ...his
 		scanner.named[name.Fold()] = nil
 	}
 	return scanner
+}
+
+// AddDatabase selects every present, past and future name in a database. It must precede the first AdvanceTo.
+func (scanner *Scanner) AddDatabase(name string) {
+	scanner.databases = append(scanner.databases, table.FoldName(name))
+}
+
+// ListNames returns the folded names that a table has had up to the scanned height, in the order of their text.
+func (scanner *Scanner) ListNames() []history.Name {
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(scanner.named)), func(name history.Name) bool { return len(scanner.named[name]) == 0 })
+	texts := make(map[history.Name]string, len(names))
+	for _, name := range names {
+		texts[name] = name.String()
+	}
+	slices.SortFunc(names, func(left, right history.Name) int { return cmp.Compare(texts[left], texts[right]) })
+	return names
 }
 
 // LoadTimeline returns the whole history of a name up to snapshot, with that of renamed tables. It has no
@@ -71,7 +93,7 @@ func (scanner *Scanner) addVersion(version *state.Version) error {
 	}
 	name, err := history.DecodeName(&version.Version)
 	definitions, isSelected := scanner.named[name.Fold()]
-	if err != nil || !isSelected || version.IsTombstone {
+	if err != nil || !isSelected && !slices.Contains(scanner.databases, name.Fold().Database) || version.IsTombstone {
 		return err
 	}
 	definition, err := history.DecodeDefinition(version.Index, &version.Version)

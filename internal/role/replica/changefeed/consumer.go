@@ -16,12 +16,16 @@ const (
 	reconnectDelay = 250 * time.Millisecond
 )
 
-var errStaleNode = errors.New("the node is stale")
+var (
+	errStaleNode     = errors.New("the node is stale")
+	errIgnoredFormat = errors.New("the node runs a release that has only the native format")
+)
 
 // Consumer reads a feed from whichever of a party's replica nodes is current.
 type Consumer struct {
 	Nodes  []*apiclient.Client
 	Tables []string
+	Format Format
 	// Cursor advances with each handled event.
 	Cursor string
 	// IsFollowing makes Run wait for new changes instead of returning at the current height.
@@ -50,7 +54,11 @@ func (consumer *Consumer) Run(ctx context.Context) error {
 func (consumer *Consumer) readStream(ctx context.Context, node *apiclient.Client) (isRetryable bool, err error) {
 	client := *node
 	client.StallTimeout = silenceTimeout
-	stream, err := client.OpenStream(ctx, http.MethodGet, Path+"?"+url.Values{"table": consumer.Tables, "cursor": {consumer.Cursor}}.Encode(), nil)
+	query := url.Values{"table": consumer.Tables, "cursor": {consumer.Cursor}}
+	if consumer.Format != "" {
+		query.Set("format", string(consumer.Format))
+	}
+	stream, err := client.OpenStream(ctx, http.MethodGet, Path+"?"+query.Encode(), nil)
 	if err != nil {
 		refusal, isRefusal := errors.AsType[*apiclient.StatusError](err)
 		return !isRefusal || refusal.StatusCode >= http.StatusInternalServerError, err
@@ -64,6 +72,8 @@ func (consumer *Consumer) readStream(ctx context.Context, node *apiclient.Client
 		}
 		if err != nil {
 			return true, err
+		} else if consumer.Format.isDebezium() && event.Operation != operationDebezium && event.Operation != OperationProgress {
+			return true, errIgnoredFormat
 		}
 		if err := consumer.HandleEvent(event.Operation, line); err != nil {
 			return false, err

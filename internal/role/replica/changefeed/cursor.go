@@ -15,6 +15,8 @@ import (
 const (
 	CursorStart = "start"
 	CursorNow   = "now"
+	// CursorSnapshot is CursorNow, preceded by the rows at that height.
+	CursorSnapshot = "snapshot"
 )
 
 // ErrInvalidRequest is wrapped by errors that no retry and no other replica node will cure.
@@ -65,10 +67,10 @@ func (feed *Feed) selectCursorVersion(c cursor) uint64 {
 	return 1
 }
 
-// formatCursor adds a checksum over the subscribed tables and the newest batch, so that a cursor is
+// getChecksum covers the subscribed tables and a cursor's newest batch, so that the cursor is
 // refused for other tables, on another network, and after a fork recovery abandoned its events.
-func (feed *Feed) formatCursor(c cursor) (string, error) {
-	if height := c.getNewestHeight(); feed.checksum == "" || height != feed.checksumHeight {
+func (feed *Feed) getChecksum(height proof.Height) (string, error) {
+	if feed.checksum == "" || height != feed.checksumHeight {
 		batchHash := feed.ledger.Membership().Latest().NetworkID
 		if height > 0 {
 			header, err := feed.ledger.ReadHeader(height)
@@ -80,11 +82,24 @@ func (feed *Feed) formatCursor(c cursor) (string, error) {
 		checksum := sha256.Sum256(fmt.Appendf(batchHash[:], "%q", feed.names))
 		feed.checksum, feed.checksumHeight = fmt.Sprintf("%x", checksum[:6]), height
 	}
+	return feed.checksum, nil
+}
+
+func (feed *Feed) formatCursor(c cursor) (string, error) {
+	checksum, err := feed.getChecksum(c.getNewestHeight())
 	text := make([]byte, 0, 64)
 	for _, number := range [...]uint64{feed.selectCursorVersion(c), uint64(c.completedHeight), c.eventCount} {
 		text = append(strconv.AppendUint(text, number, 10), '-')
 	}
-	return string(append(text, feed.checksum...)), nil
+	return string(append(text, checksum...)), err
+}
+
+func newMalformedCursorError(text string) error {
+	return fmt.Errorf("%w: cursor=%.200q, expected %q, %q, %q or an event's cursor", ErrInvalidRequest, text, CursorStart, CursorNow, CursorSnapshot)
+}
+
+func newForeignCursorError(text string) error {
+	return fmt.Errorf("%w: cursor=%.200q belongs to other tables, another network or an abandoned branch", ErrInvalidRequest, text)
 }
 
 func (feed *Feed) parseCursor(text string) (parsed cursor, err error) {
@@ -96,7 +111,7 @@ func (feed *Feed) parseCursor(text string) (parsed cursor, err error) {
 	}
 	var version uint64
 	if _, err := fmt.Sscanf(text, "%d-%d-%d-", &version, &parsed.completedHeight, &parsed.eventCount); err != nil || version < 1 || version > partialCursorVersion {
-		return parsed, fmt.Errorf("%w: cursor=%q, expected %q, %q or an event's cursor", ErrInvalidRequest, text, CursorStart, CursorNow)
+		return parsed, newMalformedCursorError(text)
 	}
 	parsed.lacksInsert = version == partialCursorVersion && parsed.eventCount > 0
 	if height := max(parsed.completedHeight, parsed.getNewestHeight()); height > feed.timeline.LastHeight {
@@ -107,7 +122,7 @@ func (feed *Feed) parseCursor(text string) (parsed cursor, err error) {
 		return parsed, err
 	}
 	if version != 1 || expected[1:] != text[1:] {
-		return parsed, fmt.Errorf("%w: cursor=%q belongs to other tables, another network or an abandoned branch", ErrInvalidRequest, text)
+		return parsed, newForeignCursorError(text)
 	}
 	replacement, err := feed.formatCursor(cursor{completedHeight: parsed.completedHeight})
 	return parsed, cmp.Or(err, fmt.Errorf("%w: cursor=%q is from an earlier release, which had other events for the schema change at height=%d; use cursor=%q to receive that height again",

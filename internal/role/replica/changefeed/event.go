@@ -9,6 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/rowjson"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/history"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // Operation is the kind of an Event.
@@ -24,6 +25,8 @@ const (
 	OperationTruncate Operation = "truncate"
 	// OperationProgress changes nothing. It says that all events up to Height have been delivered.
 	OperationProgress Operation = "progress"
+	// operationDebezium stands for any change in a Debezium format.
+	operationDebezium Operation = "debezium"
 )
 
 // Event is one line of the feed.
@@ -53,6 +56,10 @@ type Event struct {
 	Stale bool `json:"stale,omitempty"`
 	// More, on a progress event, says that the node has already applied later heights.
 	More bool `json:"more,omitempty"`
+
+	// schema is that of the rows, or of the table that has lost them. timestamp is Time.
+	schema    *table.Schema
+	timestamp proof.Timestamp
 }
 
 const (
@@ -101,6 +108,10 @@ func (event *Event) appendLine(line []byte) []byte {
 // decodeEventHeader returns all of a progress event, but only the Cursor and Operation of a change that
 // appendLine wrote. Decoding every change would take longer than the node needs to produce it.
 func decodeEventHeader(line []byte) (Event, error) {
+	if rest, isDebezium := bytes.CutPrefix(bytes.TrimPrefix(line, []byte(payloadPrefix)), []byte(debeziumPrefix)); isDebezium {
+		cursorText, _, _ := bytes.Cut(rest, []byte(`"`))
+		return Event{Cursor: string(cursorText), Operation: operationDebezium}, nil
+	}
 	rest, hasCursor := bytes.CutPrefix(line, []byte(cursorPrefix))
 	cursorText, rest, hasOperation := bytes.Cut(rest, []byte(operationPrefix))
 	operation, _, _ := bytes.Cut(rest, []byte(`"`))

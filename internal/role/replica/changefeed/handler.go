@@ -69,8 +69,11 @@ func NewHandler(replica Replica) http.Handler {
 			httpapi.WriteError(response, http.StatusBadRequest, err)
 		} else if err != nil {
 			httpapi.WriteError(response, http.StatusServiceUnavailable, err)
-		} else if streamEvents(ctx, response, replica, feed, query.Get("follow") != "false") != nil {
-			panic(http.ErrAbortHandler)
+		} else {
+			feed.setFormat(Format(query.Get("format")))
+			if streamEvents(ctx, response, replica, feed, query.Get("follow") != "false") != nil {
+				panic(http.ErrAbortHandler)
+			}
 		}
 	})
 }
@@ -83,10 +86,12 @@ func parseQuery(rawQuery string) (url.Values, error) {
 	}
 	for name, values := range query {
 		switch {
-		case name != "table" && name != "cursor" && name != "follow":
-			return nil, fmt.Errorf("%w: unknown parameter %.100q, expected table, cursor or follow", ErrInvalidRequest, name)
+		case name != "table" && name != "cursor" && name != "follow" && name != "format":
+			return nil, fmt.Errorf("%w: unknown parameter %.100q, expected table, cursor, follow or format", ErrInvalidRequest, name)
 		case name != "table" && len(values) > 1:
 			return nil, fmt.Errorf("%w: parameter %s occurs %d times, expected once", ErrInvalidRequest, name, len(values))
+		case name == "format" && Format(values[0]) != FormatNative && !Format(values[0]).isDebezium():
+			return nil, fmt.Errorf("%w: format=%.100q, expected %s, %s or %s", ErrInvalidRequest, values[0], FormatNative, FormatDebezium, FormatDebeziumWithSchema)
 		case name == "follow" && values[0] != "true" && values[0] != "false":
 			return nil, fmt.Errorf("%w: follow=%.100q, expected true or false", ErrInvalidRequest, values[0])
 		}
@@ -124,7 +129,7 @@ func streamEvents(ctx context.Context, response http.ResponseWriter, replica Rep
 				return err
 			}
 		}
-		line = event.appendLine(line[:0])
+		line = feed.appendLine(line[:0], event)
 		_, err := buffered.Write(line)
 		return err
 	}
@@ -137,6 +142,11 @@ func streamEvents(ctx context.Context, response http.ResponseWriter, replica Rep
 			reader := txn.BeginReadOnly(replica.Store().Snapshot().WithContext(ctx))
 			reader.SetKeyring(replica.Keyring())
 			return reader.OpenValueOrExplain(schema, ordinal, sealed)
+		}
+	}
+	if feed.snapshot != nil { // The consumer learns the height of the snapshot before its first row.
+		if err := feed.reportDeliveredCursor(); err != nil {
+			return err
 		}
 	}
 	for {

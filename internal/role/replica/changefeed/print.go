@@ -37,10 +37,10 @@ func PrintChanges(ctx context.Context, consumer Consumer, output io.Writer, curs
 		}
 		return durable.WriteFile(vfs.Default, cursorPath, []byte(consumer.Cursor+"\n"))
 	}
-	hasEvents, needsStartCursor := false, consumer.Cursor == CursorNow && cursorPath != ""
+	hasEvents, needsStartCursor := false, (consumer.Cursor == CursorNow || consumer.Cursor == CursorSnapshot) && cursorPath != ""
 	consumer.HandleEvent = func(operation Operation, line []byte) error {
 		if needsStartCursor {
-			// The first progress event defines "now". It is saved before any output, so a restart cannot redefine it.
+			// The first progress event defines the first height. It is saved before any output, so a restart cannot redefine it.
 			if operation != OperationProgress {
 				return nil
 			}
