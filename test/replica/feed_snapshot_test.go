@@ -47,9 +47,10 @@ func requireSameRows(t *testing.T, db *sql.DB, events []debeziumEvent) {
 		return fmt.Sprint(event.Source.Table, " ", row.ID, " ", row.Amount)
 	}
 	for _, event := range events {
-		if event.Op == "t" {
+		switch event.Op {
+		case "t":
 			actual = slices.DeleteFunc(actual, func(row string) bool { return strings.HasPrefix(row, event.Source.Table+" ") })
-		} else if event.Op == "u" || event.Op == "d" {
+		case "u", "d":
 			require.Contains(t, actual, formatRow(event, event.Before))
 			actual = slices.DeleteFunc(actual, func(row string) bool { return row == formatRow(event, event.Before) })
 		}

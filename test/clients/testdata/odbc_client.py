@@ -46,7 +46,7 @@ check.assertEqual([], list_rows(cursor.procedureColumns()))
 connection.rollback()  # A transaction that has read the catalog conflicts with the schema changes of other tests.
 
 # Parameters, results and transactions.
-sale = (1, 1, decimal.Decimal("41.50"), 0.1, datetime.date(2020, 3, 1), datetime.datetime(2020, 3, 1, 10, 0, 0, 1000), True, b"\x00\xff")
+sale = (1, 1, decimal.Decimal("41.50"), 0.1, datetime.date(2020, 3, 1), datetime.datetime(2020, 3, 1, 10, 0, 1), True, b"\x00\xff")
 cursor.execute("INSERT INTO makers (name) VALUES (?)", "björk 🌳")
 cursor.executemany("INSERT INTO sales VALUES (?, ?, ?, ?, ?, ?, ?, ?)", [sale, (2, *[None] * 7)])
 connection.commit()
@@ -54,6 +54,7 @@ receipt = cursor.execute("SELECT LAST_RECEIPT()").fetchval()
 cursor.execute("DELETE FROM makers")
 connection.rollback()
 check.assertEqual([sale, (2, *[None] * 7)], list_rows(cursor.execute("SELECT * FROM sales ORDER BY id")))
+check.assertEqual(1000, cursor.execute("SELECT moment + INTERVAL 1000 MICROSECOND FROM sales WHERE id = 1").fetchval().microsecond)
 
 # Escape sequences, as reporting tools write them.
 check.assertEqual([("BJÖRK 🌳", 2020, datetime.date(2020, 3, 2))], list_rows(cursor.execute(
