@@ -109,6 +109,5 @@ and a page fault would block a scheduler thread.
 | Leaf filters for unique secondary indexes | The number of key columns when a run is written. Beyond the memory for whole-space filters, a unique check now seeks in every run |
 | A manifest that grows with the changes | It is rewritten whole. With 4,000 tables, a sync point that changes one takes 22 ms of CPU time instead of 5, and pruning commits once per table |
 | Conversion in the background | Pebble as the oldest source of each space. Today a node converts before it serves |
-| One sorter | The join already uses `sortedrun`. `keyindex` can use its `Buffer`, `Sorter` and `MergeFiles` for sorting, but its stored runs are hashed bytes of the format. `hashindex` can become a space with leaf filters |
+| One sorter | The join already uses `sortedrun`. `keyindex` can use its `Buffer`, `Sorter` and `MergeFiles` for sorting, but its stored runs are hashed bytes of the format. Their older entries now move to [base runs](base-runs.md) |
 | Remove `replay/index_gaps.go` | Spans for replay's scans: clear an index's spans at each backfill, and keep enough of them that one party cannot evict them |
-| Runs as a base | `Run.File` can be an object. Branch entries need the children's hashes in place of relying on checksums, and a base's run needs the dead space folded into its markers |
