@@ -73,12 +73,15 @@ func (partyNode *Node) RepeatBaseRunStep(ctx context.Context, action string, ste
 // maintainBaseRuns builds and merges them at a verifier, and adopts them at a replica node.
 func (partyNode *Node) maintainBaseRuns(ctx context.Context) error {
 	runs := partyNode.State.BaseRuns()
+	var workers sync.WaitGroup // They end with ctx.
+	defer workers.Wait()
+	workers.Go(func() {
+		_ = partyNode.RepeatBaseRunStep(ctx, "evict filters of base runs", func(context.Context) (bool, error) { return false, runs.EvictFiltersIfDue() })
+	})
 	if partyNode.runtime.Self.Role != proof.RoleVerifier {
 		return partyNode.adoptBaseRuns(ctx)
 	}
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	workers.Go(func() { _ = partyNode.mergeBaseRuns(ctx) }) // It ends with ctx.
+	workers.Go(func() { _ = partyNode.mergeBaseRuns(ctx) })
 	return partyNode.RepeatBaseRunStep(ctx, "build a base run", func(ctx context.Context) (bool, error) {
 		isBuilt, err := runs.BuildNext(ctx, partyNode.Hashes.ListTransactions)
 		return isBuilt, errors.Join(err, partyNode.Hashes.DiscardArchived(runs.GetLastHeight()))

@@ -172,6 +172,14 @@ func (runs *BaseRuns) GetLastHeight() proof.Height {
 	return 0
 }
 
+// EvictFiltersIfDue frees a nearly full disk of the filters that only save reads of the archive to occasional lookups.
+func (runs *BaseRuns) EvictFiltersIfDue() error {
+	if objects := runs.store.options.Archive; objects == nil || objects.GetUrgency() < baserun.EvictionUrgency {
+		return nil
+	}
+	return runs.store.lsm.EvictBaseFilters()
+}
+
 // ExportFrames answers a peer's Options.FetchRunFrames.
 func (runs *BaseRuns) ExportFrames(ctx context.Context, output io.Writer, request []byte) error {
 	return runs.storage.ExportFrames(ctx, output, request)

@@ -91,6 +91,12 @@ func excludesHash(block []byte, hash uint64) bool {
 	return false
 }
 
+// Packs that only misses have asked for are loaded below maxLoadUrgency of the archive, and evicted from EvictionUrgency on.
+const (
+	maxLoadUrgency  = 0.5
+	EvictionUrgency = 0.9
+)
+
 // filterPack is the filters of pagesPerPack consecutive filtered pages of a run. A node loads only the packs that save it
 // reads, and keeps each in a mapped file.
 type filterPack struct {
@@ -166,13 +172,13 @@ func (pack *filterPack) load(ctx context.Context) error {
 	return pack.openFile()
 }
 
-// recordMiss counts a read that the pack might have saved. After a failed load, and on a full disk, the count starts again.
+// recordMiss counts a read that the pack might have saved. After a failed load, and on a filling disk, the count starts again.
 func (pack *filterPack) recordMiss() {
 	if storage := pack.run.storage; pack.loaded.Load() == nil && pack.missCount.Add(1) == missesBeforeLoad {
 		storage.startBackgroundWork(func() {
 			storage.loadSlots <- struct{}{}
 			defer func() { <-storage.loadSlots }()
-			if storage.Archive.GetUrgency() < 1 {
+			if storage.Archive.GetUrgency() < maxLoadUrgency {
 				_ = pack.load(storage.lifetime) // Lookups read the pages instead.
 			}
 			pack.missCount.Store(0)
@@ -180,23 +186,57 @@ func (pack *filterPack) recordMiss() {
 	}
 }
 
+func (index *Index) listPacks() (packs []*filterPack) {
+	for _, section := range index.sections {
+		if section.Filtering != Unfiltered {
+			packs = append(packs, section.run.packs[section.firstFilter/pagesPerPack:(section.firstFilter+len(section.pages)-1)/pagesPerPack+1]...)
+		}
+	}
+	return packs
+}
+
 // LoadFilters makes all filters of the index local. It waits out outages of the archive.
 func (index *Index) LoadFilters(ctx context.Context) error {
 	loads, ctx := errgroup.WithContext(ctx)
-	for _, section := range index.sections {
-		if section.Filtering == Unfiltered {
-			continue
+	for _, pack := range index.listPacks() {
+		if ctx.Err() != nil {
+			break
 		}
-		run := section.run
-		for ordinal := section.firstFilter / pagesPerPack; ordinal*pagesPerPack < section.firstFilter+len(section.pages) && ctx.Err() == nil; ordinal++ {
-			run.storage.loadSlots <- struct{}{}
-			loads.Go(func() error {
-				defer func() { <-run.storage.loadSlots }()
-				return retryDuringOutage(ctx, func() error { return run.packs[ordinal].load(ctx) })
-			})
-		}
+		loadSlots := pack.run.storage.loadSlots
+		loadSlots <- struct{}{}
+		loads.Go(func() error {
+			defer func() { <-loadSlots }()
+			return retryDuringOutage(ctx, func() error { return pack.load(ctx) })
+		})
 	}
 	return loads.Wait()
+}
+
+// EvictFilters deletes the local filters of the indexes in evicted, except those in a pack with filters of kept.
+func EvictFilters(evicted, kept []*Index) (err error) {
+	isKept := map[*filterPack]bool{}
+	for _, index := range kept {
+		for _, pack := range index.listPacks() {
+			isKept[pack] = true
+		}
+	}
+	for _, index := range evicted {
+		for _, pack := range index.listPacks() {
+			if !isKept[pack] && pack.loaded.Load() != nil {
+				err = errors.Join(err, pack.evict())
+			}
+		}
+	}
+	return err
+}
+
+func (pack *filterPack) evict() error {
+	pack.loadMutex.Lock()
+	defer pack.loadMutex.Unlock()
+	if pack.loaded.Swap(nil) == nil {
+		return nil
+	}
+	return pack.run.storage.FS.Remove(pack.getPath())
 }
 
 // StartLoadingFilters is LoadFilters in the background. After a failure, lookups read the pages instead.

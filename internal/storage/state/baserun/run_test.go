@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -232,6 +233,29 @@ func TestDamagedLocalFilesAreFetchedAgain(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestEvictedFiltersAreLoadedAgainAfterMisses(t *testing.T) {
+	const path = "runs/0-0.filters-0"
+	disk := vfs.NewMem()
+	runs, union := writeRandomRuns(t, newTestStorage(t, disk, ""), rand.New(rand.NewPCG(5, 5)), WholeKeys, 3000)
+	index, absent := ListIndexes(runs)[testSection], encodeKey(10_000, 2)
+	require.NoError(t, index.LoadFilters(t.Context()))
+	require.NoError(t, EvictFilters([]*Index{index}, []*Index{index}))
+	require.True(t, index.ExcludesKey(absent, WholeKeys))
+
+	require.NoError(t, EvictFilters([]*Index{index}, nil))
+	_, err := disk.Stat(path)
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	require.False(t, index.ExcludesKey(absent, WholeKeys))
+	require.NoError(t, runs[0].VerifyFiles(func() error { return nil }))
+	reader := index.NewReader()
+	require.NotNil(t, reader.Find(union.listSorted()[0].Key))
+	for range missesBeforeLoad {
+		require.Nil(t, reader.Find(absent))
+	}
+	runs[0].storage.background.Wait()
+	require.True(t, index.ExcludesKey(absent, WholeKeys))
 }
 
 // A quorum can put any directory and pages under a root. They may give wrong answers, but must not crash a node.

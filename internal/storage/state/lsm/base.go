@@ -55,6 +55,21 @@ func (db *DB) LoadBaseFilters(ctx context.Context, indexes map[Space]*baserun.In
 	return nil
 }
 
+// EvictBaseFilters deletes the local filters that LoadBaseFilters would not load.
+func (db *DB) EvictBaseFilters() error {
+	var evicted, kept []*baserun.Index
+	if spaces := db.base.Load(); spaces != nil {
+		for space, base := range *spaces {
+			if db.hasRandomKeys(space) {
+				kept = append(kept, base.index)
+			} else {
+				evicted = append(evicted, base.index)
+			}
+		}
+	}
+	return baserun.EvictFilters(evicted, kept)
+}
+
 // SetBase replaces the base runs with ones that cover at least as much. It first finds the gaps that lookups have been using.
 func (db *DB) SetBase(ctx context.Context, indexes map[Space]*baserun.Index) {
 	spaces := make(map[Space]*baseSpace, len(indexes))
