@@ -146,6 +146,14 @@ func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 	earlyHeight := n.queryText(n.OpenDB(prunedNode), "SELECT LEDGER_HEIGHT()")
 	n.loadDocuments(documentCount/4, documentCount)
 	require.Positive(t, n.readMetric(prunedNode, "adopted_objects_total"))
+	for _, statement := range []string{
+		"CREATE UNIQUE INDEX by_amount_and_id ON documents (amount, id)",
+		"CREATE TABLE notes (id INT PRIMARY KEY, document INT, FOREIGN KEY (document) REFERENCES documents (id))",
+		"INSERT INTO notes SELECT id, id FROM documents WHERE amount = 5",
+		"DELETE FROM documents WHERE amount = 6",
+	} {
+		n.executeWhenAccepted(n.OpenDB(prunedNode), statement)
+	}
 	n.requireEqualDocuments(prunedSibling, earlyHeight)
 	n.auditDocuments("prove", "--key", "100")
 	n.auditDocuments("export", "--height", earlyHeight)
@@ -156,7 +164,7 @@ func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 	n.restartNodes(prunedNode)
 	db, height := n.OpenDB(prunedNode), n.queryText(n.OpenDB(completeNode), "SELECT LEDGER_HEIGHT()")
 	require.Equal(t, "1", n.queryText(db, "SELECT WAIT_FOR_HEIGHT("+height+", 60)"))
-	require.ErrorContains(t, db.QueryRow("SELECT body FROM documents WHERE id = 20000").Scan(new(string)), "Error 1290 (HY000): the archive is unavailable")
+	require.ErrorContains(t, db.QueryRow("SELECT MAX(body) FROM documents WHERE id BETWEEN 20000 AND 20009").Scan(new(string)), "Error 1290 (HY000): the archive is unavailable")
 	n.executeWhenAccepted(db, "INSERT INTO documents VALUES (1000000, 0, '')")
 
 	for index, name := range server.ListObjects(t, "party1/versions-")[:6] {

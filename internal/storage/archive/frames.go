@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"time"
 	"bytes"
 	"context"
 	"encoding/binary"
@@ -58,7 +59,7 @@ func (index frameIndex) findRequestEnd(first, maxEnd int) int {
 
 // fetchIndex returns an index whose frames have plausible sizes.
 func (archive *Archive) fetchIndex(ctx context.Context, object *Object) ([]byte, error) {
-	start, err := archive.readRange(ctx, string(object.Name), 0, firstIndexBytes)
+	start, err := archive.readRange(ctx, string(object.Name), 0, firstIndexBytes, frameTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -113,8 +114,8 @@ type storedFrames struct {
 	err        error
 }
 
-func (archive *Archive) fetchFrames(ctx context.Context, object *Object, index frameIndex, first, end int) storedFrames {
-	data, err := archive.readRange(ctx, string(object.Name), index.getStart(first), int(index.getStart(end)-index.getStart(first)))
+func (archive *Archive) fetchFrames(ctx context.Context, object *Object, index frameIndex, first, end int, timeout time.Duration) storedFrames {
+	data, err := archive.readRange(ctx, string(object.Name), index.getStart(first), int(index.getStart(end)-index.getStart(first)), timeout)
 	return storedFrames{index, first, end, data, err}
 }
 
@@ -169,7 +170,7 @@ func (archive *Archive) ForgetFrame(name ObjectName, frame int) {
 func (archive *Archive) ReadFrame(object *Object, frame int) ([]byte, error) {
 	return archive.frames.load(frameKey{object.Name, frame}, func() (content []byte, err error) {
 		err = archive.readWithIndex(object, frame+1, func(index frameIndex) (err error) {
-			stored := archive.fetchFrames(archive.lifetime, object, index, frame, frame+1)
+			stored := archive.fetchFrames(archive.lifetime, object, index, frame, frame+1, frameTimeout)
 			content, err = stored.decodeFrame(object, frame, nil)
 			return err
 		})
@@ -230,7 +231,7 @@ func (archive *Archive) ReadFrames(ctx context.Context, object *Object, first, c
 		for requestedEnd := next; next < end; requests = requests[1:] {
 			for requestedEnd < end && len(requests) < maxRequestsAhead {
 				result, requestFirst, requestEnd := make(chan storedFrames, 1), requestedEnd, index.findRequestEnd(requestedEnd, end)
-				go func() { result <- archive.fetchFrames(ctx, object, index, requestFirst, requestEnd) }()
+				go func() { result <- archive.fetchFrames(ctx, object, index, requestFirst, requestEnd, readTimeout) }()
 				requests, requestedEnd = append(requests, result), requestEnd
 			}
 			for stored := <-requests[0]; next < stored.end; next++ {

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	readTimeout = 20 * time.Second
+	// Replay waits for frameTimeout before it asks other parties. Each timeout grows by a second per megabyte.
+	readTimeout, frameTimeout = 20 * time.Second, 5 * time.Second
 	// A read without an answer is repeated after a second, plus a second per megabyte.
 	minRepeatInterval, repeatIntervalPerByte = time.Second, time.Microsecond
 	// After a remote read has failed, others fail at once for retryDelayFactor times its duration, or until the failed
@@ -32,7 +33,7 @@ type readFailure struct {
 func newMissingObjectError(name string) error { return fmt.Errorf("%w %s", ErrObjectMissing, name) }
 
 // readRange returns fewer than length bytes if the object ends before.
-func (archive *Archive) readRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
+func (archive *Archive) readRange(ctx context.Context, name string, offset int64, length int, timeout time.Duration) ([]byte, error) {
 	data, err := archive.local.readRange(ctx, name, offset, length)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return data, err
@@ -47,7 +48,9 @@ func (archive *Archive) readRange(ctx context.Context, name string, offset int64
 	if failure := archive.readFailure.Load(); failure != nil && start.Before(failure.retryTime) {
 		return nil, failure.err
 	}
-	data, err = archive.readRemoteRange(ctx, name, offset, length)
+	requestContext, cancel := context.WithTimeout(ctx, timeout+time.Duration(length)*repeatIntervalPerByte)
+	defer cancel()
+	data, err = archive.readRemoteRange(requestContext, name, offset, length)
 	if errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
 		archive.readFailure.Store(&readFailure{name, err, time.Now().Add(max(minRetryDelay, retryDelayFactor*time.Since(start)))})
 		if archive.isProbing.CompareAndSwap(false, true) {
@@ -58,7 +61,7 @@ func (archive *Archive) readRange(ctx context.Context, name string, offset int64
 }
 
 func (archive *Archive) readExactRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	data, err := archive.readRange(ctx, name, offset, length)
+	data, err := archive.readRange(ctx, name, offset, length, readTimeout)
 	if err == nil && len(data) < length {
 		return nil, fmt.Errorf("%w: archive object %s is truncated: expected %d bytes at offset=%d, actual %d", durable.ErrCorrupt, name, length, offset, len(data))
 	}
@@ -113,7 +116,7 @@ type readResult struct {
 // readWithTimeout returns the first answer to a request that it repeats at doubling intervals, so that one stuck connection
 // costs little. It uses goroutines, because nothing interrupts a read from a network file system that does not answer.
 func (archive *Archive) readWithTimeout(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	ctx, cancel := context.WithTimeout(ctx, readTimeout+time.Duration(length)*repeatIntervalPerByte)
 	defer cancel()
 	results, slots, interval := make(chan readResult), archive.readSlots, minRepeatInterval+time.Duration(length)*repeatIntervalPerByte
 	var repetition <-chan time.Time
