@@ -72,5 +72,5 @@ A replica node with an empty disk joined that state in 9.3 s: 2.9 s for the base
 | A faster load | 20 µs per row at the verifier allow about 200,000 rows per second on 4 cores, or nearly 3 hours |
 | Room in the store | Replaced base runs stay for the trust period. With them the leaves took 133 B per row here, of which about 55 are current |
 | A short `history_retention` on log nodes | They have no limit, and wrote 180 B per row |
-| Countersignatures in the archive | They stay local, at up to 80 MB a day. That matters after months, not for one run |
+| Countersignatures in the archive | They stay local, at up to 80 MB a day. That matters after months, not for one run. The quorum collector reads them under its mutex at any height that a peer names, so it must change first |
 | A restore within the limit | It writes a complete directory first |
