@@ -37,6 +37,7 @@ from other work, so CPU times are high and rates are lower bounds. All are singl
 
 No node refused a write. The load took 23 µs of CPU time per row at the replica node, which also ran the SQL, and 20 µs at the verifier, at about 80,000 rows per second. Eight cores would give the verifier 400,000.
 Its profile: replay 27%, writing version objects 20%, sealing the ledger 20%, the key index 9%. Zstandard alone had 34%.
+A later load of 8 million rows, with the faster sealing below and other changes, reached about 150,000 rows per second at 18 and 14 µs. That extrapolates to 430,000 on 8 cores for the replica node, and 570,000 for the verifier.
 
 | 5,000 tx/s on 4 cores, µs per transaction | Replica node | Verifier | p99 of 2 s windows: median; worst, in ms |
 |---|--:|--:|--:|
@@ -69,7 +70,7 @@ A replica node with an empty disk joined that state in 9.3 s: 2.9 s for the base
 | Witnesses | Every node waits for the store in replay. An archive that stops answering stalls its party for 5 s, and then each cold row takes a connection to another party |
 | A verifier's join from a base | A new verifier still copies and seals all history, and so does its fork rollback |
 | Schema jobs in version order | `CREATE INDEX` on a randomly keyed table takes a request per row at every node |
-| A faster load | 20 µs per row at the verifier allow about 200,000 rows per second on 4 cores, or nearly 3 hours |
+| A faster load | 14 µs per row at the verifier allow about 280,000 rows per second on 4 cores, or 2 hours |
 | Room in the store | Replaced base runs stay for the trust period. With them the leaves took 133 B per row here, of which about 55 are current |
 | A short `history_retention` on log nodes | They have no limit, and wrote 180 B per row |
 | Countersignatures in the archive | They stay local, at up to 80 MB a day. That matters after months, not for one run. The quorum collector reads them under its mutex at any height that a peer names, so it must change first |
