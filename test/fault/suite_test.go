@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -32,6 +33,8 @@ var (
 // completeNodeName keeps all history in every scenario.
 const completeNodeName = "party3-replica1"
 
+const archiveName = "party1-archive"
+
 // scenario describes the networks of one test, which use its topologies in turn.
 type scenario struct {
 	faultCount, itemClientCount int
@@ -45,6 +48,9 @@ type scenario struct {
 	// If activatedVersion is not 0, the network starts at format version 3, the oldest that accepts writes, and activates it.
 	activatedVersion uint32
 	usesConstraints  bool
+	// usesBaseRuns makes boundaries frequent. usesArchive gives party1 one, so that its replica nodes read base runs too.
+	// A node that awaits a power loss runs in memory, where it would not see that directory.
+	usesBaseRuns, usesArchive bool
 }
 
 func TestGuaranteesHoldUnderFaults(t *testing.T) {
@@ -64,14 +70,14 @@ func TestGuaranteesHoldUnderHeavyLoad(t *testing.T) {
 
 func TestGuaranteesHoldWithAShortRetention(t *testing.T) {
 	runScenario(t, scenario{
-		faultCount: *pruningFaultCount, itemClientCount: 6, extraKinds: pruningFaultKinds, conflictWindowWrites: 10_000, cacheMiB: 16,
+		faultCount: *pruningFaultCount, itemClientCount: 6, extraKinds: pruningFaultKinds, conflictWindowWrites: 10_000, cacheMiB: 16, usesBaseRuns: true, usesArchive: true,
 		historyRetention: nodeconfig.Retention(time.Second), topologies: []cluster.Topology{{PartyCount: 3, ReplicaCount: 2, LogNodeCount: 3}},
 	})
 }
 
 func TestGuaranteesHoldAfterPowerLosses(t *testing.T) {
 	runScenario(t, scenario{
-		faultCount: *powerFaultCount, itemClientCount: 4, extraKinds: powerFaultKinds, conflictWindowWrites: 10_000, cacheMiB: 16,
+		faultCount: *powerFaultCount, itemClientCount: 4, extraKinds: powerFaultKinds, conflictWindowWrites: 10_000, cacheMiB: 16, usesBaseRuns: true,
 		historyRetention: nodeconfig.Retention(time.Second), topologies: []cluster.Topology{{PartyCount: 3, ReplicaCount: 1, LogNodeCount: 3}},
 	})
 }
@@ -92,6 +98,9 @@ func runScenario(t *testing.T, tested scenario) {
 			s.InjectFaults(random, tested.extraKinds, slices.Concat(CommonKinds, tested.extraKinds), min(*faultsPerNetwork, tested.faultCount-index**faultsPerNetwork))
 			s.waitForActivation(cmp.Or(tested.activatedVersion, proof.FormatVersion))
 			s.CheckHistory(backend.DataDirectory)
+			if runs, _ := filepath.Glob(filepath.Join(backend.DataDirectory, archiveName, "sections-*")); tested.usesArchive {
+				totals.AddCount("base runs in the archive of party1", len(runs))
+			}
 		})
 	}
 }
@@ -114,6 +123,9 @@ func prepareNetwork(t *testing.T, tested scenario, index int) cluster.Options {
 		// With the default limit, so little data would never need a second backfill step.
 		EditGenesis: func(genesis *proof.Genesis) {
 			genesis.Limits.ConflictWindowWrites, genesis.Limits.SchemaStepRows = tested.conflictWindowWrites, 4
+			if tested.usesBaseRuns {
+				genesis.Limits.BaseMiB = 1
+			}
 			if tested.activatedVersion != 0 {
 				genesis.Version, genesis.Limits = 3, genesis.Limits.ConvertToVersion(3)
 			}
@@ -121,6 +133,9 @@ func prepareNetwork(t *testing.T, tested scenario, index int) cluster.Options {
 		EditConfig: func(nodeName string, config *nodeconfig.Config) {
 			if nodeName == completeNodeName && tested.historyRetention != 0 {
 				config.Storage.HistoryRetention = nodeconfig.RetainAll
+			}
+			if tested.usesArchive && strings.HasPrefix(nodeName, "party1-") {
+				config.Storage.ArchiveURL, config.Storage.MaxLocalMiB = "file://"+filepath.Join(directory, archiveName), 2048
 			}
 			if strings.HasSuffix(nodeName, "-replica2") {
 				config.TLS = certificate
