@@ -163,9 +163,7 @@ func (server *Server) serveConnection(ctx context.Context, dispatcher *dispatch.
 			},
 		})
 	}
-	if sqlerror.HasCode(err, sqlerror.CodeAccessDenied) {
-		config.Logger.Warn("SQL authentication failed", "client", socket.RemoteAddr().String())
-	} else if err != nil {
+	if err != nil {
 		config.Logger.Debug("SQL connection ended", "client", socket.RemoteAddr().String(), "error", err)
 	}
 }

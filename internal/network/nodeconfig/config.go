@@ -65,6 +65,9 @@ type SQLConfig struct {
 	AdminPasswordFile string `toml:"admin_password_file"`
 	MaxConnections    int    `toml:"max_connections,omitzero"`
 	QueryMemoryMiB    int    `toml:"query_memory_mib,omitzero"`
+	// SlowQueryMilliseconds, unless 0, logs the statements that take that long. AccessLog logs all logins and statements.
+	SlowQueryMilliseconds int  `toml:"slow_query_ms,omitzero"`
+	AccessLog             bool `toml:"access_log,omitempty"`
 }
 
 // TLSConfig names the PEM files for SQL and HTTP clients. They are required off loopback.
@@ -148,7 +151,7 @@ func (config *Config) validate() error {
 		requireSetting("tls.certificate_file", config.TLS.CertificateFile)
 		requireSetting("tls.key_file", config.TLS.KeyFile)
 	}
-	if smallest := min(config.SQL.MaxConnections, config.SQL.QueryMemoryMiB, config.Storage.CacheMiB,
+	if smallest := min(config.SQL.MaxConnections, config.SQL.QueryMemoryMiB, config.SQL.SlowQueryMilliseconds, config.Storage.CacheMiB,
 		config.Storage.ScrubMiBPerSecond, config.Storage.ArchiveAfterDays); smallest < 0 {
 		problems = append(problems, fmt.Errorf("a setting under [sql] or [storage] is %d, expected 0 or more", smallest))
 	}

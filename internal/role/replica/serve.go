@@ -81,6 +81,7 @@ func (r *replica) serveSQL(ctx context.Context) error {
 		Engine: engine.Config{
 			PlannedStatements: plannedStatements, ActiveCommitCount: &r.activeCommitCount,
 			Admission: newAdmission(r, scheduler), Scheduler: scheduler,
+			Log:  engine.LogConfig{SlowStatementTime: time.Duration(config.SlowQueryMilliseconds) * time.Millisecond, LogsAccess: config.AccessLog},
 			Node: r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
 			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20, MemoryPoolBytes: memorybudget.Detect().ChooseSQLPoolBytes(r.runtime.Config.Storage.CacheMiB),
 		},

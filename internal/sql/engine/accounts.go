@@ -2,7 +2,6 @@ package engine
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
-	"github.com/vinterhall/vinterdb/internal/sql/wire"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
@@ -169,22 +167,6 @@ func (store *accountStore) changeAccounts(transaction *txn.Transaction, editor a
 		return transaction.Insert(catalog.PartyRecords, values)
 	}
 	return transaction.Update(catalog.PartyRecords, store.key, values, table.AllColumns)
-}
-
-func (engine *Engine) authenticate(login *wire.Login) (*account.Account, error) {
-	engine.node.BeginRead(context.Background()) // The account may just have been created on another node.
-	user, err := engine.accounts.findAccount(login.User)
-	if name, _, hasSuffix := strings.Cut(login.User, asOfSuffix); hasSuffix && user == nil && err == nil {
-		user, err = engine.accounts.findAccount(name)
-	}
-	if err != nil {
-		engine.logger.Error("SQL accounts cannot be read", "error", err)
-	}
-	// An unknown user gets the same work and the same answer as a wrong password.
-	if candidate := cmp.Or(user, &account.Account{IsLocked: true}); !login.MatchesPassword(candidate.Verifier) || candidate.IsLocked {
-		return nil, sqlerror.NewError(sqlerror.CodeAccessDenied, "Access denied for user '%s'", login.User)
-	}
-	return user, nil
 }
 
 func (execution *execution) executeCommand(cached *statement) error {

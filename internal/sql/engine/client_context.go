@@ -64,6 +64,8 @@ type statementState struct {
 	isTruncated bool
 	// coversWholeText says that an error applies to every statement of the text, because they do not run one by one.
 	coversWholeText bool
+	// loggedPlan is nil unless the engine logs statements.
+	loggedPlan *statementPlan
 	// namedText is the text of the named statement of a PREPARE or EXECUTE that has ended.
 	namedText string
 }

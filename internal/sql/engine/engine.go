@@ -94,6 +94,7 @@ type Config struct {
 	DisablesOptimizer bool
 	// PlannedStatements, unless nil, counts the executions that found no cached plan.
 	PlannedStatements interface{ Inc() }
+	Log               LogConfig
 	// Admission may be nil.
 	Admission Admission
 	// Scheduler, unless nil, gives long statements their turns.
@@ -122,6 +123,7 @@ type Engine struct {
 	statementMemory, transactionMemory memorybudget.Pool
 	// variableMemory bounds the user variables and named statements of all sessions.
 	variableMemory memorybudget.Pool
+	logConfig      LogConfig
 	// These are the fields of Config with the same names.
 	queryMemoryLimit  int64
 	exportHeight      proof.Height
@@ -130,6 +132,7 @@ type Engine struct {
 	admission         Admission
 	scheduler         *priority.Scheduler
 	activeCommitCount *atomic.Int64
+	loginThrottle     loginThrottle
 
 	mutex    sync.RWMutex // protects sessions
 	sessions map[uint32]*Session
@@ -145,7 +148,7 @@ func New(config Config, logger *slog.Logger) (*Engine, error) {
 		node: config.Node, exportHeight: config.ExportHeight, logger: logger, accounts: accounts,
 		disablesOptimizer: config.DisablesOptimizer, plannedStatements: config.PlannedStatements, sessions: map[uint32]*Session{}, startTime: time.Now(),
 	}
-	engine.admission, engine.scheduler = config.Admission, config.Scheduler
+	engine.admission, engine.scheduler, engine.logConfig = config.Admission, config.Scheduler, config.Log
 	engine.locks = engine.newLockStore(config.PartySecret)
 	engine.requestCipher = requestrecord.NewCipher(config.Node.Party(), config.PartySecret)
 	engine.activeCommitCount = cmp.Or(config.ActiveCommitCount, new(atomic.Int64))

@@ -12,12 +12,16 @@ import (
 )
 
 func (execution *execution) executeExplain(cached *statement, tree *ast.Explain) error {
-	if tree.Analyze {
-		return sqlerror.NewNotSupportedError("EXPLAIN ANALYZE")
+	if _, isQuery := tree.Statement.(ast.SelectStatement); tree.Analyze && (!isQuery || cached.parsed.LocksRows) {
+		return sqlerror.NewNotSupportedError("EXPLAIN ANALYZE of a statement that writes or locks")
 	}
 	var lines []string
 	if _, err := execution.runPlanned(cached, tree.Statement, false, func(planned *statementPlan) error {
-		if planned.write == nil {
+		if tree.Analyze {
+			statistics, err := planned.query.Analyze(execution.environment)
+			lines = explain.FormatAnalyzedQuery(planned.query.Query(), execution.environment.Parameters, statistics)
+			return err
+		} else if planned.write == nil {
 			lines = explain.FormatQuery(planned.query.Query(), execution.environment.Parameters)
 		} else {
 			execution.scalar.IsStrict = true

@@ -45,6 +45,8 @@ func (execution *execution) getTemplatePlan(cached *statement, tree ast.Statemen
 	planned, err := execution.getPlan(cached, tree)
 	if scanned := &execution.template; err != nil && !execution.isPlanned && len(scanned.Text) > 0 && len(scanned.Parameters) > 0 && execution.scalar.Cancel.Err() == nil {
 		return nil, errInvalidTemplate
+	} else if session := execution.session; session.engine.logConfig != (LogConfig{}) {
+		session.statement.loggedPlan = planned
 	}
 	return planned, err
 }

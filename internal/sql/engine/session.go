@@ -67,7 +67,7 @@ func newSession(engine *Engine, conn *wire.Conn, user *account.Account) *Session
 
 // OpenSession authenticates a client.
 func (engine *Engine) OpenSession(conn *wire.Conn, id uint32, login *wire.Login) (*Session, error) {
-	user, err := engine.authenticate(login)
+	user, err := engine.authenticate(login, conn.RemoteAddr().String())
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +85,9 @@ func (engine *Engine) OpenSession(conn *wire.Conn, id uint32, login *wire.Login)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if engine.logConfig.LogsAccess {
+		engine.logger.Info("SQL login", session.describeClient()...)
 	}
 	session.process.finishStatement()
 	engine.mutex.Lock()
@@ -151,6 +154,9 @@ func (session *Session) finishStatement(err error) error {
 	}
 	session.requests.updateIdempotencyKey(session.process.text, err)
 	session.updateAdmission()
+	if session.engine.logConfig != (LogConfig{}) {
+		session.logStatement(err)
+	}
 	session.process.finishStatement()
 	session.objects.releaseUnusedMemory()
 	if err == nil {

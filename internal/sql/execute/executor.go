@@ -100,7 +100,7 @@ func (executor *executor) end() {
 }
 
 // build returns a function that runs node and calls emit for each of its rows. It returns the first error of emit.
-func (executor *executor) build(node plan.Node, emit func() error) func() error {
+func (executor *executor) buildOperator(node plan.Node, emit func() error) func() error {
 	switch node := node.(type) {
 	case plan.SingleRow:
 		return emit

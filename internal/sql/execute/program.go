@@ -46,6 +46,8 @@ type Program struct {
 	// skippingTable is the table of SKIP LOCKED, or nil.
 	skippingTable *plan.Table
 	instances     sync.Pool
+	// statistics is nil except in the single run of Analyze.
+	statistics map[plan.Node]*plan.Statistics
 }
 
 // NewProgram takes ownership of query.

@@ -16,12 +16,18 @@ type printer struct {
 	// subqueryNumbers counts from 1 in the order of the first mention.
 	subqueryNumbers map[*plan.Subquery]int
 	isPrinted       map[*plan.Node]bool
+	statistics      map[plan.Node]*plan.Statistics
 	lines           []string
 }
 
 // FormatQuery returns a line for each operator, indented below its consumer.
 func FormatQuery(query *plan.Query, parameters []scalar.Parameter) []string {
-	printer := &printer{parameters: parameters, slotNames: map[int]string{}, subqueryNumbers: map[*plan.Subquery]int{}, isPrinted: map[*plan.Node]bool{}}
+	return FormatAnalyzedQuery(query, parameters, nil)
+}
+
+// FormatAnalyzedQuery is FormatQuery with the statistics of those operators that have some.
+func FormatAnalyzedQuery(query *plan.Query, parameters []scalar.Parameter, statistics map[plan.Node]*plan.Statistics) []string {
+	printer := &printer{parameters: parameters, statistics: statistics, slotNames: map[int]string{}, subqueryNumbers: map[*plan.Subquery]int{}, isPrinted: map[*plan.Node]bool{}}
 	for _, source := range query.Tables {
 		for ordinal, column := range source.Schema.Columns {
 			printer.slotNames[source.FirstSlot+ordinal] = source.Alias + "." + column.Name
@@ -43,7 +49,11 @@ func (printer *printer) addLine(depth int, text string) {
 }
 
 func (printer *printer) printNode(node plan.Node, depth int) {
-	printer.addLine(depth, printer.describeNode(node))
+	text := printer.describeNode(node)
+	if measured := printer.statistics[node]; measured != nil {
+		text += fmt.Sprintf(" (actual rows=%d loops=%d time=%.3f ms)", measured.RowCount, measured.RunCount, measured.Duration.Seconds()*1000)
+	}
+	printer.addLine(depth, text)
 	parts := node.GetParts()
 	switch node := node.(type) {
 	case *plan.Scan:
