@@ -40,6 +40,7 @@ func TestClients(t *testing.T) {
 		"typeorm":    testTypeORM,
 		"jdbc":       testJDBC,
 		"odbc":       testODBC,
+		"temporary":  testTemporaryTable,
 		"past_dump":  testPastDump,
 		"examples":   testExamples,
 		"import":     testImportCommand,

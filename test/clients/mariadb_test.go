@@ -3,6 +3,7 @@ package clients
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -80,6 +81,16 @@ func testDump(t *testing.T, source *database) {
 		_, err = restored.Exec("INSERT INTO deliveries (id, supplier_id) VALUES (9, -1)")
 		require.EqualValues(t, 1452, sqlclient.GetErrorNumber(err), "the restored foreign key must be enforced")
 	}
+}
+
+func testTemporaryTable(t *testing.T, db *database) {
+	path := filepath.Join(t.TempDir(), "costs.tsv")
+	require.NoError(t, os.WriteFile(path, []byte("1\t30\n2\t5\n"), 0o600))
+	output := db.runMariaDBTool(`CREATE TABLE prices (id INT PRIMARY KEY, price INT); INSERT INTO prices VALUES (1, 41), (3, 9);
+		CREATE TEMPORARY TABLE costs (id INT PRIMARY KEY, cost INT); LOAD DATA LOCAL INFILE '`+path+`' INTO TABLE costs;
+		SELECT price - cost FROM prices JOIN costs USING (id)`, "mariadb", "--local-infile", "--skip-column-names")
+	require.Equal(t, "11\n", output)
+	require.NotContains(t, db.runMariaDBTool("", "mariadb-dump"), "costs")
 }
 
 // testPastDump dumps a state again after its tables have changed, by the height that the first dump recorded.

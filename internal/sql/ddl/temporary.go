@@ -101,3 +101,21 @@ func (editor *tableEditor) finishTemporarySchema(name Name) error {
 	schema.ID, schema.Database, schema.Name, schema.Owner, schema.Policy = temporary.TableID, name.Database, name.Table, editor.Party, table.Policy{}
 	return editor.finishSchema()
 }
+
+// PlanTemporaryIndexes returns the schema that a temporary table has after an ALTER TABLE that changes only secondary indexes.
+func PlanTemporaryIndexes(environment Environment, statement *parse.Statement, current *table.Schema) (*table.Schema, error) {
+	editor := &tableEditor{planner: &planner{Environment: environment, statement: statement, isTemporary: true}, schema: current.Clone()}
+	for _, clause := range statement.Tree.(*ast.AlterTable).Statements {
+		if clause.IndexSpec == nil || clause.IndexSpec.Type == ast.PrimaryStr || statement.Policy != nil {
+			return nil, sqlerror.NewNotSupportedError("altering more than the secondary indexes of the temporary table '%s'", current.Name)
+		} else if err := editor.changeIndex(clause.IndexSpec, clause.IfExists || clause.IfNotExists); err != nil {
+			return nil, err
+		}
+	}
+	if err := editor.finishSchema(); err != nil {
+		return nil, err
+	} else if !slices.Equal(editor.schema.PrimaryKey, current.PrimaryKey) {
+		return nil, sqlerror.NewNotSupportedError("changing the primary key of the temporary table '%s'", current.Name)
+	}
+	return editor.schema, nil
+}

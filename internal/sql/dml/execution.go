@@ -76,6 +76,8 @@ type Execution struct {
 	matchedCount, changedCount uint64
 	// insertedCount counts the rows that an INSERT added instead of updating or skipping them.
 	insertedCount int
+	// streamedCount counts the rows that have left rows again.
+	streamedCount int
 	// ctx evaluates the expressions that have no subqueries.
 	ctx scalar.Context
 	// rows are those of an INSERT, and values is their storage.
@@ -108,7 +110,7 @@ func (execution *Execution) Reset() {
 }
 
 func (execution *Execution) clearResult() {
-	execution.Result, execution.matchedCount, execution.changedCount, execution.insertedCount = Result{}, 0, 0, 0
+	execution.Result, execution.matchedCount, execution.changedCount, execution.insertedCount, execution.streamedCount = Result{}, 0, 0, 0, 0
 }
 
 func (execution *Execution) clearRows() {

@@ -22,7 +22,7 @@ func (insert *insertPlan) Run(execution *Execution) error {
 	if execution.insertedCount == 0 && execution.Session.CountsFoundRows() {
 		execution.Result.unchangedCount = uint64(len(execution.rows))
 	}
-	if count := len(execution.rows); count != 1 {
+	if count := len(execution.rows) + execution.streamedCount; count != 1 {
 		execution.Result.Info = fmt.Sprintf("Records: %d  Duplicates: %d  Warnings: %d", count, count-execution.insertedCount, execution.Session.CountWarnings())
 	}
 	return err
@@ -53,7 +53,10 @@ func (insert *insertPlan) computeRows(execution *Execution, ctx *scalar.Context)
 					return err
 				}
 			}
-			return insert.computeRow(execution, ctx, insert.rows[0], nil)
+			if err := insert.computeRow(execution, ctx, insert.rows[0], nil); err != nil || !insert.isStreamed {
+				return err
+			}
+			return insert.flushRow(execution)
 		})
 		if isTemporary(insert.schema) {
 			return err
@@ -90,6 +93,9 @@ func (insert *insertPlan) computeRow(execution *Execution, ctx *scalar.Context, 
 			}
 			values[cell.ordinal] = value
 		}
+	}
+	if insert.isStreamed {
+		return nil
 	}
 	return execution.reserveRow(values)
 }

@@ -32,6 +32,8 @@ type insertPlan struct {
 	onDuplicate *duplicateUpdate
 	// isRowByRow is the exception to computing all rows first. See needsRowByRowInsert.
 	isRowByRow bool
+	// isStreamed is another exception. See canStream.
+	isStreamed bool
 
 	// deferredRows, unless nil, replaces rows and source, and lookupMethod writes each of them.
 	deferredRows []deferredRow
@@ -84,6 +86,7 @@ func (planner *Planner) planInsert(tree *ast.Insert) (Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	insert.isStreamed = insert.canStream(source)
 	if insert.isRowByRow = needsRowByRowInsert(tree); !insert.isRowByRow {
 		planner.planDeferredInsert(insert, source)
 	} else if source != nil {

@@ -1,6 +1,9 @@
 package dml
 
 import (
+	"slices"
+
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/temporary"
@@ -34,7 +37,7 @@ func attachValues(err error, values []table.Value) error {
 	if err == nil {
 		return nil
 	}
-	return rowError{cause: err, values: append([]table.Value(nil), values...)}
+	return rowError{cause: err, values: slices.Clone(values)}
 }
 
 func (writer Writer) getRow(schema *table.Schema, key []byte, columns table.ColumnSet) ([]byte, error) {
@@ -46,7 +49,7 @@ func (writer Writer) getRow(schema *table.Schema, key []byte, columns table.Colu
 
 // findTemporaryRows is scanKeys for a temporary table.
 func findTemporaryRows(stored *temporary.Table, index *table.Index, prefix []byte, limit int) (keys [][]byte) {
-	bounds := state.Range{Index: index.ID, Lower: prefix, Upper: table.AppendPrefixEnd(append([]byte(nil), prefix...))}
+	bounds := state.Range{Index: index.ID, Lower: prefix, Upper: table.AppendPrefixEnd(slices.Clone(prefix))}
 	stored.VisitRows(bounds, func(key, _ []byte) bool {
 		keys = append(keys, key)
 		return len(keys) < limit
@@ -64,4 +67,24 @@ func (writer Writer) requireValidation() {
 	if writer.TemporaryTables == nil {
 		writer.Transaction.RequireValidation()
 	}
+}
+
+// canStream reports whether each row of source, which may be nil, can be written as soon as it is computed. The statement's
+// memory then does not limit the size of a temporary table.
+func (insert *insertPlan) canStream(source *plan.Query) bool {
+	return source != nil && isTemporary(insert.schema) && insert.onDuplicate == nil &&
+		!slices.ContainsFunc(source.Tables, func(read *plan.Table) bool { return read.Schema == insert.schema })
+}
+
+// flushRow writes and removes the only element of execution.rows.
+func (insert *insertPlan) flushRow(execution *Execution) error {
+	err := insert.assignIDs(execution)
+	if err == nil {
+		err = insert.visitRows(execution, func(_ int, values []table.Value) (txbody.Effect, error) {
+			return insert.insertRow(execution, nil, values)
+		})
+	}
+	execution.ids, execution.streamedCount = execution.ids[:0], execution.streamedCount+1
+	execution.clearRows()
+	return err
 }

@@ -49,6 +49,8 @@ func (execution *execution) executeShow(tree *ast.Show) error {
 		planner.settings.HasSelectLimit = false
 		if err := planner.planStatement(query); err != nil {
 			return err
+		} else if err := planner.hideLookups(); err != nil {
+			return err
 		}
 		return execution.sendRows(planner.statementPlan)
 	}); err != nil {

@@ -113,6 +113,7 @@ func (session *Session) removeTemporaryTables() {
 func (execution *execution) executeSchemaStatement(cached *statement) (result dml.Result, err error) {
 	session := execution.session
 	tree, _ := cached.parsed.Tree.(*ast.DDL)
+	alteration, isAlteration := cached.parsed.Tree.(*ast.AlterTable)
 	switch mentioned := session.temporaryTables.findMentionedTable(cached.parsed.Tree, cached.database); {
 	case tree != nil && tree.Temporary && tree.Action == ast.CreateStr:
 		return execution.createTemporaryTable(cached, tree)
@@ -120,6 +121,8 @@ func (execution *execution) executeSchemaStatement(cached *statement) (result dm
 		return result, session.dropTemporaryTables(tree, cached.database)
 	case mentioned == nil:
 		return result, execution.executeStandaloneRequest(cached, func() error { return session.executeDDL(cached.parsed) })
+	case isAlteration && session.temporaryTables.findNamedTable(alteration.Table, cached.database) == mentioned:
+		return result, execution.changeTemporaryIndexes(cached, mentioned)
 	case tree != nil && tree.Action == ast.TruncateStr:
 		if err = session.commitImplicitly(); err == nil {
 			session.temporaryTables.dropTable(mentioned)
@@ -127,8 +130,24 @@ func (execution *execution) executeSchemaStatement(cached *statement) (result dm
 		}
 		return result, err
 	default:
-		return result, sqlerror.NewNotSupportedError("this statement while '%s' names a temporary table, which cannot be altered, renamed or part of a shared definition", mentioned.Schema.Name)
+		return result, sqlerror.NewNotSupportedError("this statement while '%s' names a temporary table, which cannot be renamed or be part of a shared definition", mentioned.Schema.Name)
 	}
+}
+
+// changeTemporaryIndexes commits an open transaction first, as MySQL does.
+func (execution *execution) changeTemporaryIndexes(cached *statement, altered *plan.TemporaryTable) error {
+	session := execution.session
+	if err := session.commitImplicitly(); err != nil {
+		return err
+	}
+	_, err := execution.runInTransaction(false, func() error {
+		schema, err := ddl.PlanTemporaryIndexes(execution.newSchemaEnvironment(session.engine.getMembership()), cached.parsed, altered.Schema)
+		if err != nil {
+			return err
+		}
+		return altered.ChangeIndexes(execution.scalar.Cancel, schema)
+	})
+	return err
 }
 
 // dropTemporaryTables removes all the tables or none. As in MySQL, only the word TEMPORARY avoids an implicit commit.

@@ -29,6 +29,7 @@ func TestTemporaryTableBehavesLikeASharedOne(t *testing.T) {
 		"INSERT INTO items VALUES (#, $, #, #), (#, $, NULL, #)", "INSERT IGNORE INTO items VALUES (#, $, #, #), (#, $, #, NULL)",
 		"REPLACE INTO items VALUES (#, $, #, #)", "INSERT INTO items VALUES (#, $, #, #) ON DUPLICATE KEY UPDATE d = VALUES(d), c = c + 1",
 		"INSERT IGNORE INTO items SELECT a + 1, b, NULL, d FROM items WHERE d = # ORDER BY a, b",
+		"REPLACE INTO items SELECT id + #, $, id, # FROM stock ORDER BY id", "INSERT INTO items SELECT id, $, id + #, # FROM stock ORDER BY id",
 		"UPDATE items SET d = d + 1 WHERE a > # ORDER BY a, b", "UPDATE IGNORE items SET a = #, c = # WHERE d < # ORDER BY a, b", "UPDATE items SET b = $ WHERE c = #",
 		"DELETE FROM items WHERE d >= # ORDER BY d, b, a LIMIT 2", "BEGIN", "COMMIT", "ROLLBACK", "SAVEPOINT marked", "ROLLBACK TO marked",
 		"SELECT * FROM items ORDER BY a, b", "SELECT * FROM items WHERE a <= # ORDER BY a DESC, b DESC LIMIT 3", "SELECT COUNT(*) FROM items",

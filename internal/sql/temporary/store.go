@@ -3,6 +3,7 @@ package temporary
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -121,7 +122,7 @@ func (store *Store) RollbackTo(savepoint Savepoint) {
 	}
 	for _, record := range slices.Backward(store.undoLog[savepoint:]) {
 		if record.table.indexes != nil {
-			record.table.storeRow(record.key, record.row)
+			record.table.storeRow(strings.Clone(record.key), record.row) // The key shares its allocation with the undone row.
 		}
 	}
 	store.truncateLog(savepoint)

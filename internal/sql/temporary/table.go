@@ -1,6 +1,7 @@
 package temporary
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -225,4 +226,36 @@ func (stored *Table) AllocateAutoIncrement(_ context.Context, _ table.ID, count 
 func (stored *Table) ObserveAutoIncrement(_ context.Context, _ table.ID, value uint64) error {
 	stored.nextAutoIncrement = max(stored.nextAutoIncrement, value+1)
 	return nil
+}
+
+// ChangeIndexes gives the table a schema that differs only in its secondary indexes. The store's undo log must be empty.
+// After an error the table is unchanged.
+func (stored *Table) ChangeIndexes(ctx context.Context, schema *table.Schema) (err error) {
+	rebuilt := newTable(stored.store, schema, stored.nextAutoIncrement)
+	rebuilt.indexes[0] = stored.indexes[0]
+	values := make([]table.Value, len(schema.Columns))
+	stored.indexes[0].Scan(func(key, row string) bool {
+		err = cmp.Or(ctx.Err(), schema.DecodeRow(values, viewBytes(row)))
+		for position := 1; position < len(rebuilt.indexes) && err == nil; position++ {
+			index, entry := schema.ListIndexes()[position], rebuilt.buildEntry(position, key, row)
+			err = cmp.Or(rebuilt.checkKey(index, viewBytes(entry[:len(entry)-len(key)]), key, index.Unique && !index.HasNull(values)),
+				stored.store.reserveBytes(stored, entryOverhead+len(entry)))
+			rebuilt.indexes[position].Set(entry, key)
+			rebuilt.addBytes(entryOverhead + len(entry))
+		}
+		return err == nil
+	})
+	if err != nil {
+		rebuilt.addBytes(-int(rebuilt.usedBytes))
+	} else {
+		for position := 1; position < len(stored.indexes); position++ {
+			stored.indexes[position].Scan(func(entry, _ string) bool {
+				stored.addBytes(-entryOverhead - len(entry))
+				return true
+			})
+		}
+		stored.Schema, stored.indexes, stored.usedBytes = schema, rebuilt.indexes, stored.usedBytes+rebuilt.usedBytes
+	}
+	stored.store.memory.ShrinkTo(stored.store.usedBytes)
+	return err
 }
