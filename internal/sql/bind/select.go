@@ -162,7 +162,7 @@ func NameColumn(source *ast.AliasedExpr) string {
 			return string(operand.Val)
 		}
 	}
-	text := source.InputExpression
+	text := strings.TrimLeft(source.InputExpression, ", \t\r\n") // The library includes a preceding comma that follows a space.
 	if text == "" {
 		text = ast.String(source.Expr)
 	}

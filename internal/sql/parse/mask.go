@@ -32,6 +32,8 @@ func MaskFirstStatement(text string, options Options) string {
 // isLiteralStart reports whether current is a literal, or the sign or decimal point that starts one. lookahead follows current.
 func isLiteralStart(previous, current token, lookahead lexer) bool {
 	switch {
+	case current.text[0] == '"': // A statement may have been prepared before sql_mode got ANSI_QUOTES.
+		return true
 	case current.kind == tokenString || startsWithDigit(current) || current.matchesAny("true", "false"):
 		return true
 	case current.matches("null"):

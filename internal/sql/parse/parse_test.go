@@ -87,8 +87,11 @@ func FuzzQuotedTextStaysText(f *testing.F) {
 func FuzzParseFirst(f *testing.F) {
 	f.Add("CREATE TABLE t (a YEAR(4)) /*!99999 POLICY (INSERT BY ('p', q), APPEND ONLY, OWNER COLUMN a) */; SELECT 5--3 FOR SHARE")
 	f.Add("GRANT CREATE VIEW, ALL ON `d`.* TO 'u'@'%' WITH GRANT OPTION")
+	f.Add("SELECT {fn a({d '1'})}, @a := @`b`:=1 OR 2, _assign(@c) FROM {oj t JOIN u} WHERE TIMESTAMPADD(SQL_TSI_DAY, -.5, a) LIKE '' {escape '!'}")
+	f.Add("SELECT''")
 	f.Add("ALTER TABLE t CHANGE status format INT, SET POLICY ()")
 	f.Fuzz(func(t *testing.T, text string) {
+		require.LessOrEqual(t, len(MaskFirstStatement(text, Options{})), maxMaskedLength+len("..."))
 		statement, remainder, err := ParseFirst(t.Context(), text, Options{})
 		if err != nil {
 			require.ErrorAs(t, err, new(*sqlerror.Error))

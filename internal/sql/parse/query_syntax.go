@@ -15,6 +15,9 @@ const (
 	allMarker    = "_all"
 )
 
+// selectListKeywords can precede the first element of a select list.
+var selectListKeywords = strings.Fields("select do all distinct straight_join sql_cache sql_no_cache sql_calc_found_rows")
+
 func (token token) matchesAny(texts ...string) bool { return slices.ContainsFunc(texts, token.matches) }
 
 // appendQueryEdits appends the edits for the syntax that ends with current.
@@ -28,6 +31,10 @@ func appendQueryEdits(edits []edit, beforePrevious, previous, current token) []e
 		// The grammar discards the type of a temporal literal.
 		if previous.matchesAny("date", "time", "timestamp") && !beforePrevious.matchesAny(".", "@", "default") {
 			return append(edits, edit{previous.getEnd(), previous.getEnd(), "("}, edit{current.getEnd(), current.getEnd(), ")"})
+		}
+		// The library drops the first character of a select list that directly follows its keyword, and panics if one quote remains.
+		if previous.getEnd() == current.offset && previous.matchesAny(selectListKeywords...) {
+			return append(edits, edit{current.offset, current.offset, " "})
 		}
 	case current.text == "(" && previous.matchesAny("any", "some", "all") && beforePrevious.matchesAny("=", "<", ">"):
 		marker := anyMarker
