@@ -103,7 +103,7 @@ func testPastDump(t *testing.T, db *database) {
 	require.NotNil(t, height, expected)
 	db.runMariaDBTool("DROP VIEW supplier_totals; DROP TABLE deliveries; ALTER TABLE suppliers ADD rating INT; DELETE FROM suppliers; CREATE TABLE later (id INT)", "mariadb")
 	require.Equal(t, expected, db.runMariaDBTool("", "mariadb-dump", "--skip-comments", "--single-transaction", "--user="+db.user+"+as_of="+height[1]))
-	require.Contains(t, db.runMariaDBTool("", "mariadb-dump"), "/* ledger height ")
+	require.Equal(t, 1, strings.Count(db.runMariaDBTool("", "mariadb-dump"), "/* ledger height "))
 }
 
 // testLongDump loads a default dump of a narrow table, whose INSERT statements exceed max_transaction_writes.

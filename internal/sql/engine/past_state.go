@@ -73,10 +73,12 @@ func (session *Session) applyLoginSuffix() error {
 }
 
 // formatDumpHeight returns the comment with which a table's definition records the height of a dump, or "" for another client.
-// mysqldump and mariadb-dump set sql_quote_show_create, and print the definition as they receive it.
+// mysqldump and mariadb-dump set sql_quote_show_create, and print the definition as they receive it. Only a transaction's first
+// has the comment, because frameworks keep dumps of their schemas under version control.
 func (session *Session) formatDumpHeight() string {
-	if !session.WasSet(variable.QuoteShowCreate) || !session.isInTransaction() && session.PastSnapshot == nil {
+	if !session.WasSet(variable.QuoteShowCreate) || session.hasShownHeight || !session.isInTransaction() && session.PastSnapshot == nil {
 		return ""
 	}
+	session.hasShownHeight = session.isInTransaction()
 	return fmt.Sprintf(" /* ledger height %d */", session.replies.getHeight())
 }

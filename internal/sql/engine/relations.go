@@ -123,6 +123,8 @@ func (execution *execution) GetShownTemporaryTable() *table.Schema {
 	return execution.shownTemporaryTable
 }
 
+func (execution *execution) HidesLookups() bool { return execution.session.hidesLookups }
+
 func (execution *execution) User() *account.Account { return execution.session.user }
 
 func (execution *execution) ReadCatalog() (*state.Snapshot, error) {

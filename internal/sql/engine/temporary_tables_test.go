@@ -90,6 +90,7 @@ func TestTemporaryValuesBecomeNoPublishedKeyOrOperand(t *testing.T) {
 		"DELETE FROM parts WHERE name IN (SELECT name FROM plans)",
 		"UPDATE parts SET alias = 'x' WHERE name = (SELECT name FROM plans)",
 		"UPDATE stock SET quantity = quantity + (note <=> (SELECT name FROM plans)) + 1 WHERE id = 1",
+		"SELECT h.alias FROM plans, LEDGER_HISTORY('parts', plans.name) h",
 		"DELETE plans FROM plans JOIN parts USING (name)",
 		"CREATE TEMPORARY TABLE matches " + lookup,
 	} {

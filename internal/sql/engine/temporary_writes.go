@@ -143,9 +143,10 @@ func (planner *planner) requireTargetPrivileges(required account.Privileges, dat
 // hideLookups precedes a statement that uses a temporary table, whose values can become keys and bounds of shared tables.
 // If the transaction commits, it publishes a read of those whole tables instead.
 func (planner *planner) hideLookups() error {
-	if !planner.usesTemporaryTable || planner.session.PublishesConditions {
+	if !planner.usesTemporaryTable || planner.session.PublishesConditions || planner.execution.environment.Transaction.IsReadOnly() {
 		return nil
 	}
+	planner.session.hidesLookups = true
 	for _, program := range planner.programs {
 		for _, source := range program.Query().Tables {
 			if source.Temporary != nil || source.AsOf != nil {

@@ -52,6 +52,10 @@ type transactionState struct {
 	request              requestState
 	// temporaryWrites is nil unless the transaction has written temporary tables.
 	temporaryWrites *temporary.Store
+	// hidesLookups is set by planner.hideLookups, for the reads of table functions.
+	hidesLookups bool
+	// hasShownHeight is set by formatDumpHeight.
+	hasShownHeight bool
 	// foreignView is nil, or the plan.Query.ForeignConfidentialView of a statement.
 	foreignView *catalog.View
 	// recording is nil until a statement runs in a read-write transaction.

@@ -51,6 +51,8 @@ type Session interface {
 	Snapshot() *state.Snapshot
 	// Transaction returns the statement's transaction, which records its reads.
 	Transaction() *txn.Transaction
+	// HidesLookups says that the transaction must not record the key of a read.
+	HidesLookups() bool
 	Node() Node
 	// ListAccounts returns the accounts of the party that the user may see, in order of name.
 	ListAccounts() []*account.Account

@@ -92,7 +92,7 @@ func (reader *versionReader) recordRead(keyValues []table.Value) error {
 		}
 	}
 	bounds := state.Range{Index: table.PrimaryIndex}
-	if key, err := reader.encodeKey(schema, keyValues); err == nil {
+	if key, err := reader.encodeKey(schema, keyValues); err == nil && !reader.session.HidesLookups() {
 		bounds.Lower, bounds.Upper = key, append(slices.Clone(key), 0)
 	}
 	return transaction.RecordRange(schema, bounds, table.AllColumns)
