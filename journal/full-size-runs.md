@@ -147,3 +147,7 @@ Only the bold figures exceed two standard errors. The mean replica node used 161
 - **Delays common to all parties were rare**: four half seconds in 170 s had a stage of 28 or more at most machines, all in the log. The leadership did not move.
 - **One verifier fell 68 s behind.** Its VM had 2 cores of steal time, and it used 1.6 of the others. No other verifier was behind at the end.
 - **A replay lag of 100 to 300 became a p99 of 1 to 3 s** at three machines, for a few seconds each. Every statement waits for the lag, so the generator runs out of connections.
+
+## With confidential columns and bases
+
+**Question.** Does `--production` work with 120 workers at 50,000 tx/s, and through the first boundaries and base runs? Is BBR's tail gone? The same design as above decides the two undecided factors, and tries a batch gap of 2.
