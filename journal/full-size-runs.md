@@ -131,10 +131,10 @@ All checks passed. These VMs had half the steal time of the previous ones. Over 
 | Mean effect of | p50 | p99 of a second, % | Replica node's CPU, % of a core | Log machine's, with its tunnel | Stage that changed | Decision |
 |---|--:|--:|--:|--:|---|---|
 | One write per frame instead of one per 16 KiB | +1.0 | -5 | -2 | **-14** | None | Kept |
-| 9,000 submissions a second instead of 18,000 | +1.4 | -16 | **-8** | **-13** | `queue` +3.3, `submit` -1.2 | Undecided |
+| 9,000 submissions a second instead of 18,000 | +1.4 | -16 | **-8** | **-13** | `queue` +3.3, `submit` -1.2 | Adopted after the next run |
 | A batch gap of 6 instead of 3 | **+4.2** | +19 | **-13** | **-38** | `submit` +1.5, `replay` +1.6 | Rejected |
-| Only a transaction's first statement waits | -0.8 | -11 | +4 | -4 | None | Undecided |
-| [Promises](read-your-writes.md#siblings-that-lag) | +0.2 | +10 | -1 | -1 | `siblings` -0.2 | Kept for parties with two slow nodes |
+| Only a transaction's first statement waits | -0.8 | -11 | +4 | -4 | None | Rejected after the next run |
+| [Promises](read-your-writes.md#siblings-that-lag) | +0.2 | +10 | -1 | -1 | `siblings` -0.2 | Removed after the next run |
 | Execution before the checkpoint | -1.1 | -3 | -2 | -2 | `replay` -0.5 | Kept |
 | Standard error | 1.1 | 10 | 3 | 2.4 | 0.1 to 0.3 | |
 
@@ -151,3 +151,21 @@ Only the bold figures exceed two standard errors. The mean replica node used 161
 ## With confidential columns and bases
 
 **Question.** Does `--production` work with 120 workers at 50,000 tx/s, and through the first boundaries and base runs? Is BBR's tail gone? The same design as above decides the two undecided factors, and tries a batch gap of 2.
+
+At 220343ee: 170 s of `--production` at 50,000 tx/s, through three boundaries. All checks passed. It committed 50,048 tx/s, at a p50 of 78 and a p99 of 2,638, beside a floor of 37 and 61.
+These VMs had almost no steal time but slower cores, some without AVX-512: a replica node needed 46 µs per transaction, and a verifier 43.
+
+| Mean effect of | p50 | p99 of the median machine's second | Share of machines' seconds with a p99 over 100, points | Replica node's CPU, % of a core | Decision |
+|---|--:|--:|--:|--:|---|
+| 9,000 submissions a second | -3.0 | **-15** | **-13** | **-7** | Adopted. `queue` grew by 2.9, and the later stages shrank by 5.5 |
+| A batch gap of 2 instead of 3 | +1.4 | +5 | +7 | +4 | Rejected |
+| Only a transaction's first statement waits | -2.2 | +1 | -1 | -2 | Rejected: it would change what later statements see, for no clear gain |
+| Promises | +1.9 | +2 | +4 | +6 | Removed |
+| Two factors that changed nothing, as a control | -3.0; +1.9 | -2; +5 | -6; +3 | -1; -2 | |
+| Standard error | 2.3 | 6.4 | 4.3 | 3.1 | |
+
+- **The busiest party set the p99.** Its nodes used 3.0 to 3.6 of their four cores, about 260 µs for each transaction of their own clients on top of 2.3 cores for everyone's. Its p50 was 144 although `replay` took only 10 to 20,
+  so its time went into the queue of SQL requests and then into the generator's queue for a connection. The median party's p99 was 350.
+- **Some VMs cannot replay 50,000 tx/s.** One verifier fell 158 s behind, on 2.4 cores and without steal time, and another verifier and three replica nodes were also well behind at the end. Execution is serial and has 28 to 30% of a node's CPU time.
+- **A boundary stalled a verifier's replay** for up to 0.55 s.
+- This run does not show what avoiding BBR gains, because the slower machines hide it.

@@ -85,6 +85,7 @@ the p99 of the stage `siblings` was 181 ms. Its clients had nowhere to move.
 | Acknowledge on arrival | [Tried](commit-path.md#what-the-short-runs-had-hidden). Every read then waits for a batch |
 | Report the received height instead of the applied one | Not built. When all three nodes replay a large batch, their reads would wait although no commit has been answered |
 | Hold back only the reads that touch a pending write | Not built. Hot rows nearly always have one, and a read's label could be below its own receipt |
-| The answer to a request promises that request's height for reads 12 ms later | Kept. A busy node sends those requests anyway, so it costs no packet |
+| The answer to a request promises that request's height for reads 12 ms later | Built (8ca29a88) and removed. A busy node sends those requests anyway, so it cost no packet |
 
-With siblings that replay nothing, a commit now waits 17 ms in the simulated network instead of 750. On [VMs with little steal time](full-size-runs.md#six-factors-in-one-run) the change had no measurable effect.
+With siblings that replay nothing, a commit waited 17 ms in the simulated network instead of 750. But in [two runs at full size](full-size-runs.md#six-factors-in-one-run), promises changed the p99 by +10 ± 10% and +45 ± 40%, and shortened `siblings` by under 1 ms.
+The likely reason is that they move the wait from one commit at the fast node to every statement at the second-fastest one. A sibling that lags much is detached within seconds anyway.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
-	"github.com/vinterhall/vinterdb/proof"
 )
 
 // maxWaitingReads is the capacity of replica.waitingReads. Further reads wait to enter it.
@@ -15,9 +14,8 @@ const maxWaitingReads = 1024
 
 // waitingRead is a read that began at start, when the node had not confirmed that it is current.
 type waitingRead struct {
-	start          time.Time
-	promisedHeight proof.Height
-	parker         notify.Parker
+	start  time.Time
+	parker notify.Parker
 	// isStale is valid once isDecided is set.
 	isStale   bool
 	isDecided atomic.Bool
@@ -37,12 +35,12 @@ func (r *replica) BeginRead(ctx context.Context) (isStale bool) {
 
 // BeginReadWithParker is BeginRead, and waits with parker unless that is nil.
 func (r *replica) BeginReadWithParker(ctx context.Context, parker notify.Parker) (isStale bool) {
-	start, promisedHeight := r.siblings.BeginRead()
-	isStale, isDecided := r.decideRead(start, promisedHeight)
+	start := time.Now()
+	isStale, isDecided := r.decideRead(start)
 	if isDecided {
 		return isStale
 	}
-	read := &waitingRead{start: start, promisedHeight: promisedHeight, parker: notify.EnsureParker(parker)}
+	read := &waitingRead{start: start, parker: notify.EnsureParker(parker)}
 	select {
 	case r.waitingReads <- read:
 	case <-ctx.Done():
@@ -77,7 +75,7 @@ func (r *replica) releaseReads(ctx context.Context) error {
 		case read := <-r.waitingReads:
 			var isStale bool
 			err := r.waitUntil(ctx, func() (isDecided bool) {
-				isStale, isDecided = r.decideRead(read.start, read.promisedHeight)
+				isStale, isDecided = r.decideRead(read.start)
 				return isDecided
 			})
 			read.setResult(isStale || err != nil)
@@ -85,16 +83,12 @@ func (r *replica) releaseReads(ctx context.Context) error {
 	}
 }
 
-func (r *replica) decideRead(readStart time.Time, promisedHeight proof.Height) (isStale, isDecided bool) {
+func (r *replica) decideRead(readStart time.Time) (isStale, isDecided bool) {
 	current := r.applied.Load()
 	if r.isStale(current) {
 		return true, true
 	}
-	if current.height >= promisedHeight && r.hasConfirmation(current, current.mark, readStart) && r.hasReport(current, readStart) {
-		return false, true
-	}
-	// What a detached node needs always suffices, also if no sibling answers, or one names a height of another branch.
-	return false, r.hasConfirmation(current, sibling.Detached, readStart)
+	return false, r.hasConfirmation(current, current.mark, readStart) && r.hasReport(current, readStart)
 }
 
 // hasConfirmation reports whether a node with the given applied state and mark may serve a read that began at readStart.
@@ -102,6 +96,8 @@ func (r *replica) hasConfirmation(current *appliedState, mark sibling.Mark, read
 	return !r.partyNode.Subscriber.GetConfirmedTime(current.height).Before(sibling.GetRequiredConfirmation(mark, readStart))
 }
 
+// hasReport also accepts what a detached node needs, in case no sibling answers.
 func (r *replica) hasReport(current *appliedState, readStart time.Time) bool {
-	return !current.needsReports || r.siblings.HasReport(current.height, r.partyNode.Subscriber.GetConfirmedTime(current.height), readStart)
+	return !current.needsReports || r.siblings.HasReport(current.height, r.partyNode.Subscriber.GetConfirmedTime(current.height), readStart) ||
+		r.hasConfirmation(current, sibling.Detached, readStart)
 }

@@ -9,7 +9,6 @@
 //  4. The sibling has marked itself as stopped.
 //  5. All the party's other nodes, at least two, acknowledged h more than ReportLifetime ago, and have
 //     been attached for more than MaxCommitDelay.
-//  6. The sibling answered a request that named h more than ReportLifetime ago.
 //
 // In return, a node serves an unlabeled read only if it has applied everything that was checkpointed
 // MaxCommitDelay before the read began. That covers case 2, and in case 3 it means that the node has seen its
@@ -20,10 +19,6 @@
 // For case 5, a node whose siblings are all attached must also have applied the height that any one of
 // them reported within ReportLifetime before the read. So one paused node delays neither reads nor,
 // by more than ReportLifetime, commits.
-//
-// For case 6, a node must also have applied the height of each request that arrived at least ReportLifetime before
-// the read. So siblings whose replay lags delay only their own reads. A restart loses those promises, but the node
-// is then stale until it has applied its new registration, which is higher.
 package sibling
 
 import (
@@ -67,9 +62,6 @@ func GetRequiredConfirmation(mark Mark, readStart time.Time) time.Time {
 
 type progress struct {
 	acknowledgedHeight proof.Height
-	// promisedHeight meets case 6, and pendingPromises will. Their receiveTime is that of the sibling's answer.
-	promisedHeight  proof.Height
-	pendingPromises []promise
 	// awaitedHeight, applied at awaitedSince, is the batch by which lateness is measured until it is acknowledged.
 	awaitedHeight proof.Height
 	awaitedSince  time.Time
@@ -135,38 +127,6 @@ func (g *gate) acknowledge(node proof.NodeID, height proof.Height) {
 	}
 }
 
-// addPromise records that node has answered a request that named height.
-func (g *gate) addPromise(node proof.NodeID, height proof.Height, now time.Time) {
-	sibling := g.siblings[node]
-	if sibling == nil || height <= max(sibling.acknowledgedHeight, sibling.promisedHeight) {
-		return
-	}
-	if pending := sibling.pendingPromises; len(pending) == 0 || height > pending[len(pending)-1].height {
-		sibling.pendingPromises = append(pending, promise{height, now})
-	}
-}
-
-// advancePromises returns the time at which the next pending promise meets case 6, or zero.
-func (node *progress) advancePromises(now time.Time) time.Time {
-	for len(node.pendingPromises) > 0 {
-		first := node.pendingPromises[0]
-		if dueTime := first.receiveTime.Add(skipDelay); now.Before(dueTime) && first.height > node.acknowledgedHeight {
-			return dueTime
-		}
-		node.promisedHeight, node.pendingPromises = max(node.promisedHeight, first.height), node.pendingPromises[1:]
-	}
-	return time.Time{}
-}
-
-// needsPromise reports whether the newest held batch waits for node, and no answer of that node covers it.
-func (g *gate) needsPromise(node *progress, now time.Time) bool {
-	if len(g.held) == 0 {
-		return false
-	}
-	height, pending := g.held[len(g.held)-1].height, node.pendingPromises
-	return node.delaysCommit(height, now) && (len(pending) == 0 || pending[len(pending)-1].height < height)
-}
-
 // holdAttachment is holdBatch for a batch in which the node has only its own Attached mark. That makes no sibling
 // late, or two nodes that cannot reach each other would detach each other forever.
 func (g *gate) holdAttachment(height proof.Height, now time.Time, release func()) {
@@ -182,12 +142,8 @@ func (g *gate) holdBatch(height proof.Height, now time.Time, release func()) {
 	}
 }
 
-// releaseDue releases every batch that may be answered at now. It returns the next time at which the first
-// remaining one may meet case 5 or 6, or zero.
-func (g *gate) releaseDue(now time.Time) (dueTime time.Time) {
-	for _, sibling := range g.siblings {
-		dueTime = selectEarlier(dueTime, sibling.advancePromises(now))
-	}
+// releaseDue releases every batch that may be answered at now. It returns the skipTime of the next one.
+func (g *gate) releaseDue(now time.Time) (skipTime time.Time) {
 	for index := range g.held {
 		if batch := &g.held[index]; batch.skipTime.IsZero() {
 			if !g.canSkipSibling(batch.height, now) {
@@ -198,21 +154,13 @@ func (g *gate) releaseDue(now time.Time) (dueTime time.Time) {
 	}
 	for len(g.held) > 0 {
 		if !g.isDue(g.held[0], now) {
-			return selectEarlier(dueTime, g.held[0].skipTime)
+			return g.held[0].skipTime
 		}
 		g.held[0].release()
 		g.held[0] = heldBatch{}
 		g.held = g.held[1:]
 	}
 	return time.Time{}
-}
-
-// selectEarlier treats the zero time as never.
-func selectEarlier(first, second time.Time) time.Time {
-	if first.IsZero() || !second.IsZero() && second.Before(first) {
-		return second
-	}
-	return first
 }
 
 // canSkipSibling reports whether all nodes but one know height, and that one would ask them.
@@ -231,15 +179,11 @@ func (g *gate) canSkipSibling(height proof.Height, now time.Time) bool {
 
 func (g *gate) isDue(batch heldBatch, now time.Time) bool {
 	for _, sibling := range g.siblings {
-		if sibling.delaysCommit(batch.height, now) {
+		if sibling.acknowledgedHeight < batch.height && !sibling.isExempt(now) {
 			return batch.height <= g.expiredHeight || now.Sub(batch.appliedTime) > MaxCommitDelay || !batch.skipTime.IsZero() && !now.Before(batch.skipTime)
 		}
 	}
 	return true
-}
-
-func (node *progress) delaysCommit(height proof.Height, now time.Time) bool {
-	return max(node.acknowledgedHeight, node.promisedHeight) < height && !node.isExempt(now)
 }
 
 func (node *progress) isExempt(now time.Time) bool {

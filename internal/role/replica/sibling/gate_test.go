@@ -71,33 +71,3 @@ func TestOneSilentSiblingDelaysCommitsOnlyByTheReportLifetime(t *testing.T) {
 		require.True(t, isReleased, "mark=%d", mark)
 	}
 }
-
-func TestLaggingSiblingsDelayCommitsOnlyByTheReportLifetime(t *testing.T) {
-	now := time.Unix(1000, 0)
-	writer, isReleased := newReportingGate(now), false
-	writer.holdBatch(1, now, func() { isReleased = true })
-	writer.addPromise(reader, 1, now)
-	require.False(t, writer.needsPromise(writer.siblings[reader], now))
-	require.True(t, writer.needsPromise(writer.siblings[reader+1], now))
-	writer.addPromise(reader+1, 1, now.Add(time.Millisecond))
-	for _, expected := range []time.Time{now.Add(skipDelay), now.Add(skipDelay + time.Millisecond)} {
-		require.Equal(t, expected, writer.releaseDue(now))
-		require.False(t, isReleased)
-		now = expected
-	}
-	require.Zero(t, writer.releaseDue(now))
-	require.True(t, isReleased)
-	require.Len(t, writer.listLateSiblings(now.Add(lateTimeout)), 2, "a promise is no acknowledgement")
-}
-
-func TestPromisesOfALaggingNodeStayBounded(t *testing.T) {
-	var promises promiseList
-	now := time.Unix(1000, 0)
-	for height := range proof.Height(1000) {
-		now = now.Add(reportRequestInterval)
-		promises = promises.withPromise(promise{height + 1, now}, 0)
-	}
-	require.Len(t, promises, 4)
-	require.Equal(t, proof.Height(997), promises.getRequiredHeight(now))
-	require.Empty(t, promises.withPromise(promise{1000, now}, 1000))
-}

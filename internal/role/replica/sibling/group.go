@@ -42,9 +42,8 @@ type Group struct {
 	changed      notify.Signal
 	batchApplied notify.Signal
 	withdrawal   atomic.Int32
-	// reports and promises are written under mutex.
+	// reports is written under mutex.
 	reports     atomic.Pointer[reportList]
-	promises    atomic.Pointer[promiseList]
 	reportAdded notify.Signal
 	// reportRequestOffset is the time from startTime to the read that last requested reports.
 	reportRequestOffset atomic.Int64
@@ -57,7 +56,7 @@ type Group struct {
 	health health
 	// unsupportedPeriodCount is that of withdrawalInput.
 	unsupportedPeriodCount int
-	// skipTimer fires when the first held batch may be due, or promises must be requested.
+	// skipTimer fires at the skipTime of the first held batch.
 	skipTimer     *time.Timer
 	appliedHeight proof.Height
 	links         map[proof.NodeID]*link
@@ -76,7 +75,6 @@ func newUnconnectedGroup(config Config) *Group {
 	group := &Group{config: config, gate: gate{siblings: map[proof.NodeID]*progress{}}, links: map[proof.NodeID]*link{}}
 	group.startTime, group.skipTimer = time.Now(), time.NewTimer(0)
 	group.reports.Store(new(reportList))
-	group.promises.Store(new(promiseList))
 	return group
 }
 
@@ -158,34 +156,12 @@ func (group *Group) Hold(height proof.Height, commitCount int, release func()) {
 
 // releaseDue requires the mutex.
 func (group *Group) releaseDue() {
-	now := time.Now()
-	if dueTime := selectEarlier(group.gate.releaseDue(now), group.requestPromises(now)); dueTime.IsZero() {
+	if skipTime := group.gate.releaseDue(time.Now()); skipTime.IsZero() {
 		group.skipTimer.Stop()
 	} else {
-		group.skipTimer.Reset(dueTime.Sub(now))
+		group.skipTimer.Reset(time.Until(skipTime))
 	}
 }
-
-// requestPromises sends a request to each sibling that delays commits, unless the requests of reads do that. It returns the time
-// at which to call it again, or zero. It requires the mutex.
-func (group *Group) requestPromises(now time.Time) (dueTime time.Time) {
-	for id, sibling := range group.links {
-		if node := group.gate.siblings[id]; node == nil || !sibling.isConnected || !sibling.isCurrentRelease || !group.gate.needsPromise(node, now) ||
-			sibling.lastRequest.height >= group.gate.held[len(group.gate.held)-1].height {
-			continue
-		}
-		// Most acknowledgements arrive before this time.
-		requestTime := findLatest(group.gate.held[0].appliedTime, sibling.lastRequest.sendTime).Add(reportRequestInterval)
-		if now.Before(requestTime) {
-			dueTime = selectEarlier(dueTime, requestTime)
-		} else {
-			sendSignal(sibling.requestDue)
-		}
-	}
-	return dueTime
-}
-
-func findLatest(times ...time.Time) time.Time { return slices.MaxFunc(times, time.Time.Compare) }
 
 // WaitForRelease is Hold for any applied height. Siblings usually acknowledge only to a batch's origins, so
 // it can take MaxCommitDelay, but only once for all heights that are applied when it starts.

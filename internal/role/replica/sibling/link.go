@@ -18,8 +18,7 @@ const serviceName = "sibling/1"
 // Every frame holds the sender's applied height.
 const (
 	frameAcknowledgement byte = iota
-	// frameRequest is also an acknowledgement. The listener answers it with frameReport or frameRefusal. From
-	// transport.RevisionFormat4 on, either one promises the request's height.
+	// frameRequest is also an acknowledgement. The listener answers it with frameReport or frameRefusal.
 	frameRequest
 	frameReport
 	frameRefusal
@@ -37,18 +36,9 @@ type link struct {
 	isConnected                               bool
 	stop                                      context.CancelFunc // nil until Run starts the link
 	// health arrived at healthTime.
-	health     health
-	healthTime time.Time
-	// isCurrentRelease says that the sibling reports its health and makes promises.
-	isCurrentRelease bool
-	// lastRequest is zero at the start of a connection.
-	lastRequest request
-}
-
-// request names the height that this node had applied at sendTime.
-type request struct {
-	height   proof.Height
-	sendTime time.Time
+	health        health
+	healthTime    time.Time
+	reportsHealth bool
 }
 
 func newLink(peer proof.Node) *link {
@@ -72,13 +62,14 @@ func (group *Group) setConnected(sibling *link, isConnected bool) {
 }
 
 func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *link) error {
-	isCurrentRelease := conn.Revision() >= transport.RevisionFormat4
+	reportsHealth := conn.Revision() >= transport.RevisionFormat4
 	group.mutex.Lock()
-	sibling.isCurrentRelease, sibling.lastRequest = isCurrentRelease, request{}
+	sibling.reportsHealth = reportsHealth
 	group.mutex.Unlock()
 	group.setConnected(sibling, true)
 	defer group.setConnected(sibling, false)
-	openRequests, answered := make(chan request, maxOpenRequests), make(chan struct{}, 1)
+	// requestTimes has one element for each unanswered request.
+	requestTimes, answered := make(chan time.Time, maxOpenRequests), make(chan struct{}, 1)
 	directions, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	directions.Go(func() error {
@@ -86,17 +77,14 @@ func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *
 			kind, height, err := group.receiveHeight(conn)
 			if err != nil {
 				return err
-			} else if len(openRequests) == 0 {
+			} else if len(requestTimes) == 0 {
 				return errors.New("a report answers no request")
 			}
-			answeredRequest := <-openRequests
+			requestTime := <-requestTimes
 			if kind == frameReport {
-				group.addReport(report{height, answeredRequest.sendTime, time.Now()})
+				group.addReport(report{height, requestTime, time.Now()})
 			}
-			if isCurrentRelease && height < answeredRequest.height {
-				group.observePromise(sibling.peer.ID, answeredRequest.height)
-			}
-			if len(openRequests) == maxOpenRequests-1 {
+			if len(requestTimes) == maxOpenRequests-1 {
 				sendSignal(answered)
 			}
 		}
@@ -105,7 +93,7 @@ func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *
 		err := group.sendHeight(conn, frameAcknowledgement)
 		for err == nil {
 			var requestDue <-chan struct{}
-			if len(openRequests) < maxOpenRequests {
+			if len(requestTimes) < maxOpenRequests {
 				requestDue = sibling.requestDue
 			}
 			select {
@@ -115,11 +103,11 @@ func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *
 			case <-sibling.acknowledgementDue:
 				err = group.sendHeight(conn, frameAcknowledgement)
 			case <-sibling.healthDue:
-				if isCurrentRelease {
+				if reportsHealth {
 					err = group.sendHeight(conn, frameHealth)
 				}
 			case <-requestDue:
-				openRequests <- group.beginRequest(sibling)
+				requestTimes <- time.Now()
 				err = group.sendHeight(conn, frameRequest)
 			}
 		}
@@ -128,30 +116,12 @@ func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *
 	return directions.Wait()
 }
 
-// beginRequest precedes the frame, whose height can therefore only be higher.
-func (group *Group) beginRequest(sibling *link) request {
-	group.mutex.Lock()
-	defer group.mutex.Unlock()
-	sibling.lastRequest = request{group.appliedHeight, time.Now()}
-	return sibling.lastRequest
-}
-
-func (group *Group) observePromise(node proof.NodeID, height proof.Height) {
-	group.mutex.Lock()
-	defer group.mutex.Unlock()
-	group.gate.addPromise(node, height, time.Now())
-	group.releaseDue()
-}
-
 func (group *Group) serveSibling(_ context.Context, conn *transport.Conn) error {
 	if conn.Peer().Party != group.config.Self.Party {
 		return fmt.Errorf("node %s belongs to another party", conn.Peer().Name)
 	}
 	for {
-		kind, height, err := group.receiveHeight(conn)
-		if err == nil && kind == frameRequest && conn.Revision() >= transport.RevisionFormat4 {
-			group.addPromise(height)
-		}
+		kind, _, err := group.receiveHeight(conn)
 		switch {
 		case err != nil || kind != frameRequest:
 		case time.Since(group.startTime) <= MaxCommitDelay:

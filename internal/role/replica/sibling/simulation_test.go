@@ -19,7 +19,7 @@ func newReportingGate(now time.Time) *gate {
 }
 
 // readerDefects removes conditions from the read rule.
-type readerDefects struct{ ignoresMark, ignoresReports, ignoresPromises bool }
+type readerDefects struct{ ignoresMark, ignoresReports bool }
 
 // countMissedWrites simulates a writer, with index 0, and two lagging siblings. It counts the reads that are
 // allowed although their node has not applied an answered commit.
@@ -32,12 +32,11 @@ func countMissedWrites(seed uint64, defects readerDefects) (readCount, missedCou
 	ledger, writer := []batch{{}}, newReportingGate(now)
 	var heights [3]proof.Height
 	var reports [3]reportList
-	var promises [3]promiseList
 	var answeredHeight proof.Height
 	for range 3000 {
 		now = now.Add(1 + time.Duration(random.Int64N(int64(200*time.Millisecond))>>random.IntN(8)))
 		newestHeight, node := proof.Height(len(ledger)-1), 1+random.IntN(2)
-		switch step := random.IntN(13); {
+		switch step := random.IntN(12); {
 		case step == 0:
 			marks := ledger[newestHeight].marks
 			if random.IntN(8) == 0 {
@@ -58,9 +57,6 @@ func countMissedWrites(seed uint64, defects readerDefects) (readCount, missedCou
 			heights[node] = min(newestHeight, heights[node]+proof.Height(random.IntN(4)))
 		case step <= 8:
 			writer.acknowledge(reader+proof.NodeID(node-1), heights[node])
-		case step == 12:
-			promises[node] = promises[node].withPromise(promise{heights[0], now}, heights[node])
-			writer.addPromise(reader+proof.NodeID(node-1), heights[0], now)
 		default:
 			reports[node] = reports[node].withReport(report{heights[(node+1+random.IntN(2))%3], now, now}, heights[node])
 		}
@@ -74,8 +70,7 @@ func countMissedWrites(seed uint64, defects readerDefects) (readCount, missedCou
 			marks[node] = Attached
 		}
 		hasReport := defects.ignoresReports || !NeedsReports([]Mark{marks[0], marks[3-node]}) || reports[node].allowsRead(height, confirmedTime, now)
-		keepsPromises := defects.ignoresPromises || height >= promises[node].getRequiredHeight(now)
-		if hasReport && keepsPromises && !confirmedTime.Before(GetRequiredConfirmation(marks[node], now)) {
+		if hasReport && !confirmedTime.Before(GetRequiredConfirmation(marks[node], now)) {
 			readCount++
 			if height < answeredHeight {
 				missedCount++
@@ -94,7 +89,7 @@ func TestAllowedReadSeesEveryAnsweredCommit(t *testing.T) {
 }
 
 func TestSimulationDetectsEachMissingCondition(t *testing.T) {
-	for _, defects := range []readerDefects{{ignoresMark: true}, {ignoresReports: true}, {ignoresPromises: true}} {
+	for _, defects := range []readerDefects{{ignoresMark: true}, {ignoresReports: true}} {
 		_, missedCount := countMissedWrites(1, defects)
 		require.Positive(t, missedCount, "%+v", defects)
 	}

@@ -99,7 +99,7 @@ func (group *Group) updateWithdrawal(now time.Time, connectionCount int) {
 		}
 		attachedCount++
 		// A sibling of the previous release reports no health, but detaches itself while it lacks CPU time.
-		if !sibling.isCurrentRelease || sibling.health.isHealthy && now.Sub(sibling.healthTime) <= healthLifetime {
+		if !sibling.reportsHealth || sibling.health.isHealthy && now.Sub(sibling.healthTime) <= healthLifetime {
 			healthyCount++
 			siblingCost = max(siblingCost, sibling.health.replayCost)
 		}
