@@ -113,7 +113,7 @@ func (limits *Limits) listFields(version uint32) []limitField {
 		{"max_batch_bytes", &limits.MaxBatchBytes, 1, 10 << 20, 1 << 30},
 		{"max_batch_submissions", &limits.MaxBatchSubmissions, 1, 1024, 1 << 20},
 		{"max_batch_transactions", &limits.MaxBatchTransactions, 1, 16384, 1 << 20},
-		{"submissions_per_second", &limits.SubmissionsPerSecond, 1, 18_000, 1 << 20},
+		{"submissions_per_second", &limits.SubmissionsPerSecond, 1, 9000, 1 << 20},
 		{"max_clock_skew_milliseconds", &limits.MaxClockSkewMilliseconds, 1, 5000, 86_400_000},
 		{"interval_milliseconds", &limits.IntervalMilliseconds, 1, 250, 60_000},
 		{"interval_batches", &limits.IntervalBatches, 1, 1024, 1 << 20},
