@@ -19,6 +19,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [format-4](format-4.md) | Choices in the specification of format version 4 |
 | | [full-size-runs](full-size-runs.md) | Where the time goes on 166 machines |
 | | [small-batches](small-batches.md) | What a party node spends regardless of the transaction rate |
+| | [origin-cost](origin-cost.md) | A transaction's CPU time at its origin: coroutines, timed polls and the cost of a refusal |
 | | [operations](operations.md) | Keys, secrets and systemd units that survive a restore |
 | | [fault-suite](fault-suite.md) | Checking the guarantees from the clients' side |
 | | [network-simulation](network-simulation.md) | All roles on a virtual clock, exact repetition, and the reverted fixes that it finds |
@@ -26,6 +27,8 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | Ordering | [ordering-raft-log](ordering-raft-log.md) | The ledger as the Raft log, and elections |
 | | [ordering-batching](ordering-batching.md) | When the leader closes a batch |
 | | [admission](admission.md) | Slowing the party that replay cannot keep up with |
+| | [bulk-write-window](bulk-write-window.md) | The leader's window under bulk writes of many parties |
+| | [attachments](attachments.md) | How payloads travel and are stored, and the log's second sync |
 | | [leader-choice](leader-choice.md) | Handing over to a faster log node |
 | | [follower-checkpoints](follower-checkpoints.md) | One hop fewer, and the leader's packets |
 | | [commit-stages](commit-stages.md) | Measuring links without synchronized clocks |
@@ -47,6 +50,8 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [unvalidated-foreign-keys](unvalidated-foreign-keys.md) | Keeping a dump's foreign keys in the ledger |
 | | [policies](policies.md) | Safe defaults between competitors |
 | | [rules-across-rows](rules-across-rows.md) | Lookups, sums and deadlines in policies, and historical imports |
+| | [confidential-cells](confidential-cells.md) | Cells, keys and disclosures: their speed, and what building them changed |
+| | [confidential-sql](confidential-sql.md) | How SQL keeps values sealed, and what that costs |
 | Replay | [replay-cost](replay-cost.md) | CPU per transaction |
 | | [replay-on-real-nodes](replay-on-real-nodes.md) | Why a node needs twice the CPU time of `replaybench`, hashing in lanes, and what gained nothing |
 | | [early-execution](early-execution.md) | Executing a batch before its checkpoint, and undoing it |
@@ -71,12 +76,15 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [replay-preparation](replay-preparation.md) | Deriving keys once, fewer allocations, and the loader of large states |
 | | [cold-reads](cold-reads.md) | Prefetching and speculation against serial disk reads |
 | | [cold-state](cold-state.md) | Witnesses, frames and index runs for state in an object store |
+| | [cold-versions](cold-versions.md) | Versions in shared objects, the local limit, and what 2 billion rows still need |
+| | [base-runs](base-runs.md) | Index runs that every party builds alike |
 | | [change-feed](change-feed.md) | The cost of a feed event |
 | | [change-lists](change-lists.md) | Proving changes across schema changes, renames and drops |
 | Proofs | [receipts](receipts.md) | Authenticating outcomes, and key changes |
 | | [key-index](key-index.md) | Proofs of absence and their cost |
 | | [gossip](gossip.md) | Verifier gossip and detection times |
 | | [recovery-authority](recovery-authority.md) | Who may make a node abandon history, and for how long |
+| | [trust-anchors](trust-anchors.md) | Branch IDs, anchors and the trust period, which replaced that |
 | | [second-verifier](second-verifier.md) | Testing the format documents with a JavaScript verifier |
 | | [console](console.md) | The console, dispute bundles and SQL on exports |
 | SQL | [sql-library](sql-library.md) | Defects and join planning of go-mysql-server, since removed |
@@ -92,6 +100,8 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [expressions](expressions.md) | One evaluator for queries and replay; where MySQL surprised us |
 | | [differential-testing](differential-testing.md) | A third server decides mismatches with MySQL; the join condition that the optimizer lost |
 | | [named-locks](named-locks.md) | `GET_LOCK` across the nodes of a party |
+| | [temporary-tables](temporary-tables.md) | Private rows in the ordinary operators, and what a transaction that reads them publishes |
+| | [reporting-tools](reporting-tools.md) | Past states for whole connections, ODBC, the feed's snapshot, and logs without values |
 | | [scans](scans.md) | Aggregates, sorting, prefetching, parallel scans and large updates |
 | | [client](client.md) | The Go package, and what real drivers found |
 | | [import](import.md) | Resuming, reading files and speed |
