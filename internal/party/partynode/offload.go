@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
-	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -39,6 +38,12 @@ func (partyNode *Node) chooseWriteDelay() time.Duration {
 	return time.Duration(rank) * (maxWriteDelay - time.Duration(runtime.Disk.GetUrgency()*float64(maxWriteDelay-minWriteDelay)))
 }
 
+// isEvictionUrgent precedes the level Low, so that a node whose conflict window does not fit stays away from refusing writes.
+func (partyNode *Node) isEvictionUrgent() bool {
+	const minUrgency = 0.6
+	return partyNode.runtime.Disk.GetUrgency() >= minUrgency
+}
+
 // offloadPeriodically only logs a failure, because the versions then stay local.
 func (partyNode *Node) offloadPeriodically(ctx context.Context) error {
 	runtime := partyNode.runtime
@@ -46,7 +51,7 @@ func (partyNode *Node) offloadPeriodically(ctx context.Context) error {
 		if err := notify.Sleep(ctx, delay); err != nil {
 			return err
 		}
-		isDone, err := partyNode.State.Offload(ctx, state.OffloadOptions{WriteDelay: partyNode.chooseWriteDelay(), IsUrgent: runtime.Disk.GetLevel() >= diskspace.Low})
+		isDone, err := partyNode.State.Offload(ctx, state.OffloadOptions{WriteDelay: partyNode.chooseWriteDelay(), IsUrgent: partyNode.isEvictionUrgent()})
 		if err != nil && !isFailing && ctx.Err() == nil {
 			runtime.Logger.Warn("versions cannot move to the archive", "error", err)
 		}
@@ -75,7 +80,7 @@ func (partyNode *Node) evictVersions() error {
 	height := max(runtime.GetExcessHeight(), partyNode.Ledger.PrunedHeight())
 	height += proof.Height(urgency * maxStepShare * float64(max(partyNode.Ledger.Height()+1, height)-height))
 	runtime.SetExcessHeight(height)
-	isUrgent := runtime.Disk.GetLevel() >= diskspace.Low
+	isUrgent := partyNode.isEvictionUrgent()
 	if isUrgent { // Only synced heights can leave.
 		if err := partyNode.State.Sync(); err != nil {
 			return err
