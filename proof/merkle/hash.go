@@ -97,7 +97,7 @@ func ComputeRoot(leafHashes []Hash) Hash {
 		return EmptyRoot()
 	case count == 1:
 		return leafHashes[0]
-	case hasLanes && count >= minQueuedCount && count <= maxQueuedCount:
+	case canHashTogether() && count >= minQueuedCount && count <= maxQueuedCount:
 		queue := AcquireQueue()
 		defer queue.Release()
 		queue.AddTree(&queue.root, leafHashes)

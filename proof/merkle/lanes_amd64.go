@@ -2,16 +2,23 @@
 
 package merkle
 
-// hasLanes says that the CPU and the operating system support AVX-512 F and BW.
-var hasLanes = func() bool {
-	const osxsaveBit, avx512Bits, avx512States = 1 << 27, 1<<16 | 1<<30, 0xe6
+// hasLanes says that the CPU and the operating system support AVX-512 F and BW, and hasPairs that they support AVX and SHA-NI.
+var hasLanes, hasPairs = func() (_, _ bool) {
+	const avxBits, avxStates = 1<<27 | 1<<28, 0x06 // OSXSAVE and AVX.
+	const shaBit, avx512Bits, avx512States = 1 << 29, 1<<16 | 1<<30, 0xe6
 	maxLeaf, _, _ := readCPUID(0)
-	if _, _, features := readCPUID(1); maxLeaf < 7 || features&osxsaveBit == 0 {
-		return false
+	if _, _, features := readCPUID(1); maxLeaf < 7 || features&avxBits != avxBits {
+		return false, false
 	}
 	_, features, _ := readCPUID(7)
-	return features&avx512Bits == avx512Bits && readEnabledStates()&avx512States == avx512States
+	states := readEnabledStates()
+	return features&avx512Bits == avx512Bits && states&avx512States == avx512States, features&shaBit != 0 && states&avxStates == avxStates
 }()
+
+// hashPair computes the SHA-256 of two padded messages, in the time of two as long as the longer.
+//
+//go:noescape
+func hashPair(longer, shorter []byte, longerHash, shorterHash *Hash)
 
 // hashLanes computes the SHA-256 of padded messages. It reads as many bytes from each as the longest has.
 //

@@ -18,7 +18,7 @@ const (
 // slotBlockCounts has the capacity of a slot in each group. Messages of similar length share a group, so that few lanes idle.
 var slotBlockCounts = [...]int{1, 2, 3, 4, 6, 12, maxSlotBlocks}
 
-// Queue computes independent hashes together, on x86-64 with AVX-512 about three times as fast as one by one.
+// Queue computes independent hashes together, on x86-64 with AVX-512 about three times as fast as one by one, and with only SHA-NI in pairs.
 // Its methods copy their input, and set each target at any time until Flush returns. It is not safe for concurrent use.
 type Queue struct {
 	groups [len(slotBlockCounts)]laneGroup
@@ -57,6 +57,8 @@ var queuePool = sync.Pool{New: func() any {
 	return queue
 }}
 
+func canHashTogether() bool { return hasLanes || hasPairs }
+
 // AcquireQueue returns an empty queue, which ends with Release.
 func AcquireQueue() *Queue { return queuePool.Get().(*Queue) }
 
@@ -75,7 +77,7 @@ func (queue *Queue) AddLeaf(target *Hash, content []byte) {
 
 // AddWithPrefix queues HashWithPrefix.
 func (queue *Queue) AddWithPrefix(target *Hash, prefix byte, content []byte) {
-	if !hasLanes || 1+len(content)+minPaddingBytes > maxSlotBlocks*sha256.BlockSize {
+	if !canHashTogether() || 1+len(content)+minPaddingBytes > maxSlotBlocks*sha256.BlockSize {
 		*target = HashWithPrefix(prefix, content)
 		return
 	}
@@ -86,7 +88,7 @@ func (queue *Queue) AddWithPrefix(target *Hash, prefix byte, content []byte) {
 
 // AddChildren queues HashChildren.
 func (queue *Queue) AddChildren(target, left, right *Hash) {
-	if !hasLanes {
+	if !canHashTogether() {
 		*target = HashChildren(*left, *right)
 		return
 	}
@@ -124,6 +126,10 @@ func (queue *Queue) addMessage(target *Hash, length int) []byte {
 
 // hashMessages takes up to laneCount padded messages.
 func (queue *Queue) hashMessages(messages [][]byte, targets []*Hash) {
+	if !hasLanes {
+		hashWithoutLanes(messages, targets)
+		return
+	}
 	var starts [laneCount]*byte
 	var lengths [laneCount]uint32
 	var hashes [laneCount]*Hash
@@ -133,15 +139,32 @@ func (queue *Queue) hashMessages(messages [][]byte, targets []*Hash) {
 		totalLength, maxLength = totalLength+len(message), max(maxLength, len(message))
 	}
 	if totalLength < minBusyLaneCount*maxLength {
-		for lane, message := range messages {
-			*targets[lane] = sha256.Sum256(message[:binary.BigEndian.Uint64(message[len(message)-8:])/8])
-		}
+		hashWithoutLanes(messages, targets)
 		return
 	}
 	for lane := len(messages); lane < laneCount; lane++ {
 		starts[lane], hashes[lane] = starts[0], &queue.unused
 	}
 	hashLanes(&starts, &lengths, &hashes)
+}
+
+// hashWithoutLanes pairs neighboring messages of similar length.
+func hashWithoutLanes(messages [][]byte, targets []*Hash) {
+	for index := 0; index < len(messages); index++ {
+		if hasPairs && index+1 < len(messages) {
+			longer, shorter := index, index+1
+			if len(messages[longer]) < len(messages[shorter]) {
+				longer, shorter = shorter, longer
+			}
+			if len(messages[longer]) <= 2*len(messages[shorter]) {
+				hashPair(messages[longer], messages[shorter], targets[longer], targets[shorter])
+				index++
+				continue
+			}
+		}
+		message := messages[index]
+		*targets[index] = sha256.Sum256(message[:binary.BigEndian.Uint64(message[len(message)-8:])/8])
+	}
 }
 
 // flushMessages fills the lanes of a group with messages of the shorter groups.

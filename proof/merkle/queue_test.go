@@ -11,6 +11,17 @@ import (
 	"github.com/vinterhall/vinterdb/proof/merkle"
 )
 
+func TestQueueWithoutLanes(t *testing.T) {
+	merkle.DisableLanes(t)
+	t.Run("messages", TestQueueEqualsSHA256ForEveryLengthInAnyMix)
+	t.Run("trees", TestQueuedTreesEqualFrontiers)
+}
+
+func BenchmarkQueueWithoutLanes(b *testing.B) {
+	merkle.DisableLanes(b)
+	BenchmarkQueue(b)
+}
+
 func TestQueueEqualsSHA256ForEveryLengthInAnyMix(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	random, content := rand.New(source), make([]byte, 4096)
