@@ -83,4 +83,6 @@ A local archive has only the verifier as a reader, which builds its runs again a
 - The index of a failed job has different entries after replay and after a snapshot transfer, so no run has it.
 - The builder changed a cursor's entry in place, which corrupted the next delta-coded version.
 - We ran the fault, tamper and simulation suites with a boundary every 128 KiB. A verifier that caught up hung there: small files of ended bases were never emptied, so the other runs were rewritten without end.
+- With `base_mib` 1, an empty verifier of the fault tests needed over 60 s to catch up under load, and 22 s without boundaries. Each boundary is a sync point, and each change of the local runs takes time for all runs of all waiting bases.
+  That remains: the tests use 2 and 6, and the default is 2,048.
 - The scrub's progress named a local run by its file number, which a restart could use again. The manifest now has the last number.

@@ -48,9 +48,11 @@ type scenario struct {
 	// If activatedVersion is not 0, the network starts at format version 3, the oldest that accepts writes, and activates it.
 	activatedVersion uint32
 	usesConstraints  bool
-	// usesBaseRuns makes boundaries frequent. usesArchive gives party1 one, so that its replica nodes read base runs too.
-	// A node that awaits a power loss runs in memory, where it would not see that directory.
-	usesBaseRuns, usesArchive bool
+	// baseMiB, unless 0, replaces the default limit, which the workload never reaches.
+	baseMiB int
+	// usesArchive gives party1 one, so that its replica nodes read base runs too. A node that awaits a power loss runs
+	// in memory, where it would not see that directory.
+	usesArchive bool
 }
 
 func TestGuaranteesHoldUnderFaults(t *testing.T) {
@@ -70,14 +72,14 @@ func TestGuaranteesHoldUnderHeavyLoad(t *testing.T) {
 
 func TestGuaranteesHoldWithAShortRetention(t *testing.T) {
 	runScenario(t, scenario{
-		faultCount: *pruningFaultCount, itemClientCount: 6, extraKinds: pruningFaultKinds, conflictWindowWrites: 10_000, cacheMiB: 16, usesBaseRuns: true, usesArchive: true,
+		faultCount: *pruningFaultCount, itemClientCount: 6, extraKinds: pruningFaultKinds, conflictWindowWrites: 10_000, cacheMiB: 16, baseMiB: 6, usesArchive: true,
 		historyRetention: nodeconfig.Retention(time.Second), topologies: []cluster.Topology{{PartyCount: 3, ReplicaCount: 2, LogNodeCount: 3}},
 	})
 }
 
 func TestGuaranteesHoldAfterPowerLosses(t *testing.T) {
 	runScenario(t, scenario{
-		faultCount: *powerFaultCount, itemClientCount: 4, extraKinds: powerFaultKinds, conflictWindowWrites: 10_000, cacheMiB: 16, usesBaseRuns: true,
+		faultCount: *powerFaultCount, itemClientCount: 4, extraKinds: powerFaultKinds, conflictWindowWrites: 10_000, cacheMiB: 16, baseMiB: 2,
 		historyRetention: nodeconfig.Retention(time.Second), topologies: []cluster.Topology{{PartyCount: 3, ReplicaCount: 1, LogNodeCount: 3}},
 	})
 }
@@ -123,9 +125,7 @@ func prepareNetwork(t *testing.T, tested scenario, index int) cluster.Options {
 		// With the default limit, so little data would never need a second backfill step.
 		EditGenesis: func(genesis *proof.Genesis) {
 			genesis.Limits.ConflictWindowWrites, genesis.Limits.SchemaStepRows = tested.conflictWindowWrites, 4
-			if tested.usesBaseRuns {
-				genesis.Limits.BaseMiB = 1
-			}
+			genesis.Limits.BaseMiB = cmp.Or(tested.baseMiB, genesis.Limits.BaseMiB)
 			if tested.activatedVersion != 0 {
 				genesis.Version, genesis.Limits = 3, genesis.Limits.ConvertToVersion(3)
 			}
