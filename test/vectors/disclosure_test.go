@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/claim"
+	"github.com/vinterhall/vinterdb/proof/confidential"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -132,11 +134,61 @@ func TestVerifiersAgreeOnTheValuesOfAColumn(t *testing.T) {
 			inputs = append(inputs, input)
 		}
 	}
+	require.Equal(t, expected.String(), runJavaScript(t, validationScript, inputs))
+}
+
+// runJavaScript returns the output of script, which reads inputs from its standard input.
+func runJavaScript(t *testing.T, script string, inputs []proof.Bytes) string {
 	encoded, err := json.Marshal(inputs)
 	require.NoError(t, err)
-	command := exec.CommandContext(t.Context(), clustertest.RequireProgram(t, "node"), "--input-type=module", "--eval", validationScript)
+	command := exec.CommandContext(t.Context(), clustertest.RequireProgram(t, "node"), "--input-type=module", "--eval", script)
 	command.Dir, command.Stdin = filepath.Join(clustertest.FindModuleRoot(t), "verifiers", "javascript"), bytes.NewReader(encoded)
 	actual, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", actual)
-	require.Equal(t, expected.String(), string(actual))
+	return string(actual)
+}
+
+// plaintextScript prints 1 for each plaintext that is valid for the columns with the IDs 2 to 4, and otherwise 0.
+const plaintextScript = `
+import { readFileSync } from 'node:fs';
+import { decodePlaintext } from './confidential.mjs';
+import { decodeHex } from './encoding.mjs';
+import { decodeSchema } from './table.mjs';
+const [schema, ...plaintexts] = JSON.parse(readFileSync(0)).map(decodeHex);
+for (const plaintext of plaintexts) console.log(Number(decodePlaintext(plaintext, decodeSchema(schema).columns.slice(1), 5n) !== undefined));`
+
+func TestVerifiersAgreeOnMalformedPlaintexts(t *testing.T) {
+	schema, random := &table.Schema{Database: "trade", Name: "bids", PrimaryKey: []table.ColumnID{1}}, rand.New(rand.NewPCG(3, 4))
+	for _, column := range []table.Column{{Name: "id"}, {Name: "required"}, {Name: "optional", Nullable: true}, {Name: "filled", Fill: table.NewInt(7)}} {
+		column.Type.Kind = table.TypeInt
+		schema.AddColumn(column)
+	}
+	require.NoError(t, schema.Finalize())
+	rule, inputs := &table.ConfidentialRule{Columns: []table.ColumnID{2, 3, 4}}, []proof.Bytes{schema.AppendEncoding(nil)}
+	for range 4000 {
+		entries, entryCount := []byte{}, 0
+		for id := 1; id <= 6; id++ {
+			if random.IntN(id) < 2 && random.IntN(4) > 0 {
+				value := []table.Value{{}, table.NewInt(4150), table.NewInt(-1), table.NewString("a")}[random.IntN(4)]
+				entries, entryCount = value.AppendEncoding(append(entries, byte(id))), entryCount+1
+			}
+		}
+		plaintext := slices.Concat([]byte{byte(entryCount)}, entries, make([]byte, random.IntN(3)))
+		switch offset := random.IntN(len(plaintext)); random.IntN(6) {
+		case 0:
+			plaintext[offset] = byte(random.IntN(256))
+		case 1:
+			plaintext = plaintext[:offset]
+		case 2: // The bytes continue a uvarint.
+			plaintext = slices.Insert(plaintext, offset, bytes.Repeat([]byte{0x80 | byte(random.IntN(3))}, 1+random.IntN(10))...)
+		}
+		inputs = append(inputs, plaintext)
+	}
+	verdicts := strings.Fields(runJavaScript(t, plaintextScript, inputs))
+	require.Len(t, verdicts, len(inputs)-1)
+	require.Subset(t, verdicts, []string{"0", "1"})
+	for index, plaintext := range inputs[1:] {
+		err := confidential.DecodePlaintext(make([]table.Value, len(schema.Columns)), schema, rule, 5, plaintext)
+		require.Equal(t, err == nil, verdicts[index] == "1", "plaintext %x: %v", []byte(plaintext), err)
+	}
 }

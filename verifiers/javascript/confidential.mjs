@@ -37,7 +37,7 @@ function decryptPayload(key, context, payload) {
 }
 
 /** Returns the payloads of the rule's `columns` by column ID, or undefined if the plaintext is invalid. */
-function decodePlaintext(plaintext, columns, lastColumn) {
+export function decodePlaintext(plaintext, columns, lastColumn) {
   const reader = new Reader(plaintext);
   const entries = new Map();
   try {
@@ -54,7 +54,8 @@ function decodePlaintext(plaintext, columns, lastColumn) {
     if (error instanceof VerificationError) return undefined;
     throw error;
   }
-  const isValid = reader.remaining.every((byte) => byte === 0) && columns.every((column) => !entries.has(column.id) || fitsColumn(entries.get(column.id), column));
+  const hasValidValue = (column) => (entries.has(column.id) ? fitsColumn(entries.get(column.id), column) : column.isNullable || column.fillValue !== null);
+  const isValid = reader.remaining.every((byte) => byte === 0) && columns.every(hasValidValue);
   return isValid ? new Map(columns.map(({ id, fillValue }) => [id, entries.has(id) ? entries.get(id).payload : fillValue])) : undefined;
 }
 
