@@ -43,11 +43,11 @@ func (transaction *Transaction) OpenValue(schema *table.Schema, ordinal int, val
 }
 
 // KeepsPayload reports whether assigning a plaintext to the column at ordinal leaves its sealed value as it is. It is false for an
-// unreadable value, whose error Update reports, and for a payload that has a dropped column.
-func (transaction *Transaction) KeepsPayload(schema *table.Schema, ordinal int, sealed, assigned table.Value) bool {
+// unreadable value, whose error Update reports. With removesDroppedColumns it is also false for a payload that has a dropped column.
+func (transaction *Transaction) KeepsPayload(schema *table.Schema, ordinal int, sealed, assigned table.Value, removesDroppedColumns bool) bool {
 	values, rule := make([]table.Value, len(schema.Columns)), schema.GetConfidentialRule(schema.Columns[ordinal].ID)
 	opened, err := transaction.openCell(values, schema, rule, sealed)
-	return err == nil && values[ordinal] == assigned && !confidential.HasDroppedColumn(rule, opened.Plaintext)
+	return err == nil && values[ordinal] == assigned && (!removesDroppedColumns || !confidential.HasDroppedColumn(rule, opened.Plaintext))
 }
 
 // OpenRow is OpenValue for the elements of a decoded row that columns may contain. It decrypts each payload once.

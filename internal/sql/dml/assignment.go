@@ -115,9 +115,12 @@ func (target *target) computeUpdate(ctx *scalar.Context, writer Writer, key []by
 		update.values[assignment.ordinal], visible[assignment.ordinal] = value, value
 	}
 	for _, assignment := range target.assignments {
-		if !writer.isSameValue(target.Schema, assignment.ordinal, before[assignment.ordinal], update.values[assignment.ordinal]) ||
+		if !writer.isSameValue(target.Schema, &assignment, before[assignment.ordinal], update.values[assignment.ordinal]) ||
 			writer.Transaction.CanRepairCell(target.Schema, key, assignment.column.ID) {
 			update.changed = update.changed.With(assignment.column.ID)
+		} else {
+			// In a wide table, changed can contain this column by another's bit. A plaintext would then count as a new payload.
+			update.values[assignment.ordinal] = before[assignment.ordinal]
 		}
 	}
 	for index := 0; index < len(target.automaticAssignments) && update.changed != 0 && err == nil; index++ {

@@ -34,7 +34,9 @@ func (planner *Planner) protectValues(block *bind.Block, schema *table.Schema, v
 }
 
 func (planner *Planner) checkSecrecy(schema *table.Schema, column *table.Column, secrecy plan.Secrecy) error {
-	if isTemporary(schema) {
+	if isTemporary(schema) && column.AutoIncrement && secrecy != plan.Public {
+		return bind.NewDisclosureError(fmt.Sprintf("assigned to the AUTO_INCREMENT column '%s', whose values LAST_INSERT_ID() returns", column.Name))
+	} else if isTemporary(schema) {
 		planner.findTemporaryTable(schema.Database, schema.Name).RaiseColumn(column.ID, secrecy)
 	} else if secrecy > plan.GetSecrecy(schema, column.ID) {
 		return bind.NewDisclosureError(fmt.Sprintf("assigned to column '%s' of table '%s', which every party can read", column.Name, schema.Name))
@@ -83,12 +85,18 @@ func checkColumnList(schema *table.Schema) error {
 	return nil
 }
 
-// isSameValue compares an assigned value with the stored one.
-func (writer Writer) isSameValue(schema *table.Schema, ordinal int, stored, assigned table.Value) bool {
-	if !stored.IsSealed() {
+// isSameValue compares the value of assignment with the stored one. Only SET c = c replaces a payload for its dropped columns:
+// an ORM sends the present values of all columns, also where the policy forbids another payload.
+func (writer Writer) isSameValue(schema *table.Schema, assignment *columnValue, stored, assigned table.Value) bool {
+	if !stored.IsSealed() || assigned.IsSealed() {
 		return stored == assigned
 	}
-	return writer.Transaction.KeepsPayload(schema, ordinal, stored, assigned)
+	isSelfAssignment := false
+	if assignment.expression != nil {
+		source := plan.GetSealedColumn(assignment.expression)
+		isSelfAssignment = source != nil && source.Schema.ID == schema.ID && source.Ordinal == assignment.ordinal
+	}
+	return writer.Transaction.KeepsPayload(schema, assignment.ordinal, stored, assigned, isSelfAssignment)
 }
 
 // setPayloadInputs replaces the new confidential values of an update, of which only the changed ones are plaintext, by what a policy compares.

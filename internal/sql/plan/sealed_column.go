@@ -118,10 +118,18 @@ func NewUnreadableError(subject string, reason keyring.Reason) *sqlerror.Error {
 
 // NewReadabilityTest returns IS_READABLE(column).
 func NewReadabilityTest(column *scalar.Expr) *scalar.Expr {
-	if GetSealedColumn(column) == nil {
-		return scalar.NewConstant(table.NewBool(true), scalar.BooleanType)
+	call := scalar.Call{Name: NameIsReadable, Type: scalar.BooleanType.WithNullable(false), Args: []*scalar.Expr{column}, Evaluate: evaluateComputedReadability}
+	if GetSealedColumn(column) != nil {
+		call.Args, call.Evaluate = column.Args[:1], evaluateReadability
 	}
-	return scalar.NewCall(scalar.Call{Name: NameIsReadable, Type: scalar.BooleanType.WithNullable(false), Args: column.Args[:1], Evaluate: evaluateReadability})
+	return scalar.NewCall(call)
+}
+
+// evaluateComputedReadability evaluates a column that is not sealed. If an inner query computes it from an unreadable value, that
+// fails. A constant would let the optimizer remove the computation, and call the value readable.
+func evaluateComputedReadability(ctx *scalar.Context, node *scalar.Expr) table.Value {
+	node.Args[0].EvaluateOperand(ctx)
+	return table.NewBool(true)
 }
 
 func evaluateReadability(ctx *scalar.Context, node *scalar.Expr) table.Value {
