@@ -60,6 +60,7 @@ A wrong guess in the history's first version: a table that only its owner writes
 The review missed that the ledger keeps aborted bodies. A bidder who opened a sealed bid before the deadline got error 1142, and the buyer could unwrap the key from the aborted transaction.
 No cryptography on public, deterministic replay can prevent that in one commit. A second commit for the key would let a writer commit and never send it.
 So the origin stages such a transaction with replay's own speculative executor, and withholds it if it would abort. Races and conflicts remain, and the guide says so.
+Predicting by the origin's clock alone [was not enough](bugs/fast-clock-opens-sealed-bid.md).
 
 ## The cost of writes
 

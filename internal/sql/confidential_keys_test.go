@@ -1,7 +1,9 @@
 package sql_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,6 +59,62 @@ func TestViolationOfARuleGivesNoKeyToTheNewReader(t *testing.T) {
 		{2, "UPDATE bids SET buyer = 'party1'", succeeds},
 	})
 	require.Equal(t, "4150", sqltest.QueryText(t, connections[1], "SELECT price FROM bids"))
+}
+
+// The new reader could pass the opened bid to a rival, which can still bid by the ledger's time.
+func TestFastClockDoesNotOpenABidBeforeTheDeadline(t *testing.T) {
+	network := sqltest.NewNetwork(t, nil)
+	bidder := network.StartNode(2, nil)
+	bidder.KeyOrigin.ClockOffset = 2 * time.Hour
+	db, deadline := bidder.OpenDB(""), network.Replay.GetNow().Add(time.Hour)
+	sqltest.ExecuteAll(t, db, fmt.Sprintf(`CREATE TABLE bids (id INT PRIMARY KEY, bidder VARCHAR(64), buyer VARCHAR(64), price INT)
+		POLICY (SELECT (price) BY (bidder, buyer), UPDATE CHECK (LEDGER_TIME() >= '%s'))`, deadline.Time().UTC().Format(time.DateTime)),
+		"INSERT INTO bids VALUES (7, 'party2', NULL, 4150)")
+	_, err := db.Exec("UPDATE bids SET buyer = 'party1'")
+	require.ErrorContains(t, err, "Error 1142")
+	require.Equal(t, 1, countWritingTransactions(t, bidder, "bids"))
+
+	network.Replay.Now = deadline
+	sqltest.ExecuteAll(t, db, "UPDATE bids SET buyer = 'party1'")
+	require.Equal(t, 2, countWritingTransactions(t, bidder, "bids"))
+}
+
+func TestKnownConflictGivesNoKeyToTheNewReader(t *testing.T) {
+	for _, idempotencyKey := range []string{"", "add-bank"} {
+		network := sqltest.NewNetwork(t, nil)
+		connections, observer := connectNetwork(network), network.StartNode(3, nil)
+		connections[2].SetMaxOpenConns(1)
+		connections.runStatements(t, []partyStatement{
+			{1, `CREATE TABLE deals (id INT PRIMARY KEY, seller VARCHAR(64), bank VARCHAR(64), price INT, status VARCHAR(9))
+				POLICY (SELECT (price) BY (seller, bank))`, succeeds},
+			{2, "INSERT INTO deals VALUES (1, 'party2', NULL, 4150, 'signed')", succeeds},
+			{2, "SET idempotency_key = '" + idempotencyKey + "'", succeeds},
+			{2, "BEGIN", succeeds},
+			{2, "SELECT status FROM deals WHERE id = 1", succeeds},
+			{2, "UPDATE deals SET bank = 'party3' WHERE id = 1", succeeds},
+			{1, "UPDATE deals SET status = 'canceled' WHERE id = 1", succeeds},
+			{2, "COMMIT", sqlerror.CodeConflict},
+		})
+		require.Equal(t, 2, countWritingTransactions(t, observer, "deals"), "idempotency_key=%q", idempotencyKey)
+	}
+}
+
+// An ORM saves a row by assigning its present values to all columns.
+func TestAssigningUnchangedValuesKeepsAFixedPayload(t *testing.T) {
+	const publicColumnCount = 130 // Columns share the bits of a table.ColumnSet.
+	var definitions, assignments string
+	for index := range publicColumnCount {
+		definitions, assignments = definitions+fmt.Sprintf(", c%d INT DEFAULT 0", index), assignments+fmt.Sprintf(", c%d = c%d + 1", index, index)
+	}
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	sqltest.ExecuteAll(t, db, `CREATE TABLE deals (id INT PRIMARY KEY, seller VARCHAR(64), price INT, note INT`+definitions+`)
+		POLICY (INSERT BY OWNER, UPDATE BY OWNER, SELECT (price, note) BY (seller), UPDATE CHECK (NEW.price <=> OLD.price))`,
+		"INSERT INTO deals (id, seller, price, note) VALUES (1, 'party1', 4150, 7)",
+		"UPDATE deals SET seller = 'party1', price = 4150, note = 7"+assignments,
+		"ALTER TABLE deals DROP note",
+		"UPDATE deals SET seller = 'party1', price = 4150, c0 = 8",
+		"UPDATE deals SET seller = 'party1', price = 1, price = 4150"+assignments)
+	require.Equal(t, "4150 9 2", sqltest.QueryText(t, db, "SELECT price, c0, c129 FROM deals"))
 }
 
 func TestAssigningAReaderColumnRepairsABadWrap(t *testing.T) {

@@ -22,6 +22,8 @@ type CommitRequest struct {
 	IdempotencyKey string
 	// Attachments have their Content.
 	Attachments []proof.Attachment
+	// SharesKeys says that Body gives the key of a confidential value to another party, whether it commits or aborts.
+	SharesKeys bool
 	// RowBytes is the size of the old and new rows of the writes.
 	RowBytes int
 	// Ticket may be nil. Writes are the updates and deletes, and are valid until the transaction's Close.

@@ -13,7 +13,7 @@ import (
 // The ledger keeps the body of an aborted transaction, whose cells give their keys to the readers that it names. So a
 // rule that only replay evaluates, such as the deadline for opening a bid, would refuse the write and still reveal the value.
 func (transaction *Transaction) FindRevealingAbort(request *CommitRequest) (*proof.Outcome, error) {
-	if !transaction.sharesKeys || !slices.ContainsFunc(transaction.tables, (*tableState).hasFinalCheck) {
+	if !request.SharesKeys || !slices.ContainsFunc(transaction.tables, (*tableState).hasFinalCheck) {
 		return nil, nil
 	}
 	return transaction.keyring.PredictAbort(transaction.snapshot.GetContext(), request.Body, request.Attachments)

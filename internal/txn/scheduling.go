@@ -167,7 +167,9 @@ func (transaction *Transaction) RestartStatement(ctx context.Context) error {
 // NewCommitRequest encodes the transaction. All iterators must be closed.
 func (transaction *Transaction) NewCommitRequest() (CommitRequest, error) {
 	body, err := transaction.EncodeBody()
-	request := CommitRequest{Body: body, Attachments: transaction.ListAttachments(), RowBytes: transaction.countRowBytes(), Ticket: transaction.ticket}
+	request := CommitRequest{
+		Body: body, Attachments: transaction.ListAttachments(), SharesKeys: transaction.sharesKeys, RowBytes: transaction.countRowBytes(), Ticket: transaction.ticket,
+	}
 	if err != nil || len(transaction.writes) > maxScheduledWrites {
 		return request, err
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -60,8 +61,10 @@ func NewSetContext(networkID [sha256.Size]byte, creator table.PartyID, members [
 }
 
 // DeriveSetKey returns the key that an honest creator gives the set. Only the holder of its private key can compute it.
-func (context SetContext) DeriveSetKey(creatorKey PrivateKey) [SetKeyLength]byte {
-	setKey, err := hkdf.Key(sha256.New, creatorKey[:], nil, string(context), SetKeyLength)
+// publicKeys are those of the members, in their order. The context does not identify them, because another branch of the
+// ledger can give the same party ID and key number to another holder.
+func (context SetContext) DeriveSetKey(creatorKey PrivateKey, publicKeys [][]byte) [SetKeyLength]byte {
+	setKey, err := hkdf.Key(sha256.New, creatorKey[:], slices.Concat(publicKeys...), string(context), SetKeyLength)
 	if err != nil {
 		panic(err) // The lengths are valid.
 	}

@@ -95,6 +95,30 @@ func TestSealedBidsOpenToTheBuyerAfterTheDeadline(t *testing.T) {
 	require.Equal(t, "party3", network.queryText(outsider, "SELECT bidder FROM bids WHERE IS_READABLE(price)"))
 }
 
+func TestBuyerCannotReopenATender(t *testing.T) {
+	t.Parallel()
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	sqltest.ExecuteAll(t, db, readGuideDefinition(t, "tenders"), readGuideDefinition(t, "bids"), "INSERT INTO tenders VALUES (7, CURRENT_PARTY(), '2020-01-01')")
+	for _, statement := range []string{
+		"UPDATE tenders SET closes_at = '2037-01-01'", "DELETE FROM tenders", "REPLACE INTO tenders VALUES (7, CURRENT_PARTY(), '2037-01-01')",
+		"TRUNCATE tenders", "DROP TABLE tenders", "RENAME TABLE tenders TO closed", "ALTER TABLE tenders SET POLICY (UPDATE BY ALL)",
+		"INSERT INTO bids VALUES (7, CURRENT_PARTY(), NULL, 1)",
+	} {
+		_, err := db.Exec(statement)
+		require.Error(t, err, statement)
+	}
+}
+
+// No applied batch has a timestamp at which the rule holds, so the origin must request one before it submits the key.
+func TestOriginAdvancesTheTimeOfAnIdleLedger(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t)
+	network.execute(seller, `CREATE TABLE quotes (id INT PRIMARY KEY, seller VARCHAR(64), buyer VARCHAR(64), valid_from TIMESTAMP(6), price INT)
+		POLICY (SELECT (price) BY (seller, buyer), INSERT CHECK (valid_from <= LEDGER_TIME()))`,
+		"INSERT INTO quotes VALUES (1, 'party2', 'party1', NOW(6), 41)", "INSERT INTO quotes VALUES (2, 'party2', 'party1', NOW(6), 42)")
+	require.Equal(t, "41,42", network.queryText(buyer, "SELECT price FROM quotes"))
+}
+
 func TestBankReadsTheTermsThatBothSidesSigned(t *testing.T) {
 	t.Parallel()
 	const bank = outsider

@@ -32,6 +32,8 @@ type Runner struct {
 	evaluator  *expr.Evaluator
 	reader     RowReader
 	ledgerTime table.Value
+	// HasReadTime is set when a check evaluates LEDGER_TIME(). Only the caller resets it.
+	HasReadTime bool
 	// lookupValues is the evaluator's own buffer.
 	lookupValues []table.Value
 	// results is nil unless the transaction has several writes to check.
@@ -93,6 +95,7 @@ func (runner *Runner) EvaluateNode(node *expr.Node) (_ table.Value, err error) {
 	position := node.Value.Int()
 	switch {
 	case node.Operator == expr.OpLedgerTime:
+		runner.HasReadTime = true
 		return runner.ledgerTime, nil
 	case node.Operator.IsTotal():
 		return runner.totals[position], nil

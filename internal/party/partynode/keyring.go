@@ -1,21 +1,15 @@
 package partynode
 
 import (
-	"context"
-
-	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/txn/keyring"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 // NewKeyring returns a keyring on the node's stores. The arguments are as in keyring.Config. A change of branch closes the
 // node, so no cached key survives one.
-func (partyNode *Node) NewKeyring(secret keyring.Secret, commitCommand func(context.Context, txbody.Command) (uint64, error)) *keyring.Keyring {
+func (partyNode *Node) NewKeyring(secret keyring.Secret, origin keyring.Origin) *keyring.Keyring {
 	return keyring.New(keyring.Config{
-		Party: partyNode.runtime.Self.Party, Secret: secret, Store: partyNode.State, Payloads: partyNode.Payloads, CommitCommand: commitCommand,
-		Now: func() proof.Timestamp {
-			return max(proof.NewTimestamp(partyNode.runtime.Now()), partyNode.Ledger.LastHeader().Timestamp)
-		},
+		Party: partyNode.runtime.Self.Party, Secret: secret, Store: partyNode.State, Payloads: partyNode.Payloads, Origin: origin,
 		GetMembership: func() *proof.Membership { return partyNode.Ledger.Membership().At(partyNode.State.Height() + 1) },
 	})
 }

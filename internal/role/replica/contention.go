@@ -32,6 +32,10 @@ func (r *replica) Scheduler() txn.Scheduler { return r.scheduler }
 func (r *replica) SubmitAborted(request txn.CommitRequest, conflict proof.Outcome) <-chan proof.Position {
 	r.scheduler.ObserveEarlyAbort(r.Party(), &request, &conflict, r.Store().Snapshot().Catalog())
 	position := make(chan proof.Position, 1)
+	if request.SharesKeys {
+		position <- 0
+		return position
+	}
 	go func() {
 		// The client has its answer, so a failure only leaves it without a receipt.
 		result, _ := r.Commit(context.Background(), txn.CommitRequest{Body: request.Body, User: request.User, Expiry: request.Expiry})

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
+	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/internal/txn/keyring"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -23,13 +25,40 @@ const readerKeyCheckInterval = time.Second
 // Keyring implements engine.Node.
 func (r *replica) Keyring() *keyring.Keyring { return r.keyring }
 
-// commitKeyCommand is keyring.Config.CommitCommand. A statement waits for it, and must not take its outcome for its own.
-func (r *replica) commitKeyCommand(ctx context.Context, command txbody.Command) (uint64, error) {
+// CommitKeyCommand implements keyring.Origin. A statement waits for it, and must not take its outcome for its own.
+func (r *replica) CommitKeyCommand(ctx context.Context, command txbody.Command) (uint64, error) {
 	affectedRows, err := r.commitCommand(ctx, command)
 	if abort, isAbort := errors.AsType[systemAbortError](err); isAbort {
 		err = clienterror.NewAbort(r.Store(), abort.outcome, abort.position, nil, nil)
 	}
 	return affectedRows, clienterror.ConvertInternalFailure(ctx, "the creation of a key for the readers", err)
+}
+
+// GetTimes implements keyring.Origin.
+func (r *replica) GetTimes() (ledgerTime, clockTime proof.Timestamp) {
+	return r.applied.Load().timestamp, proof.NewTimestamp(r.runtime.Now())
+}
+
+// AdvanceLedgerTime implements keyring.Origin.
+func (r *replica) AdvanceLedgerTime(ctx context.Context, target proof.Timestamp) (proof.Timestamp, error) {
+	const maxProbeInterval = 100 * time.Millisecond
+	deadline := time.Now().Add(commitPollInterval)
+	for {
+		current := r.applied.Load()
+		if current.timestamp >= target || time.Now().After(deadline) {
+			return current.timestamp, nil
+		}
+		r.submitter.requestProbe()
+		probeContext, cancel := context.WithTimeout(ctx, commitPollInterval)
+		err := r.waitUntil(probeContext, func() bool { return r.applied.Load().height > current.height })
+		if cancel(); err != nil {
+			return 0, cmp.Or(ctx.Err(), fmt.Errorf("%w: the log does not answer", txn.ErrStale))
+		} else if remaining := target.Time().Sub(r.applied.Load().timestamp.Time()); remaining > 0 {
+			if err := notify.Sleep(ctx, min(remaining, maxProbeInterval)); err != nil {
+				return 0, err
+			}
+		}
+	}
 }
 
 func (r *replica) newSecretCipher() requestrecord.Cipher {

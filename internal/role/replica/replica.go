@@ -89,7 +89,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	r.outcomes = &outcomeResolver{replica: r, expiryBounds: map[proof.Hash]proof.Timestamp{}}
 
 	r.Allocator = autoincrement.NewAllocator(ledgerCounters{r})
-	r.keyring = r.partyNode.NewKeyring(r.newSecretCipher(), r.commitKeyCommand)
+	r.keyring = r.partyNode.NewKeyring(r.newSecretCipher(), r)
 	r.verifier = r.partyNode.Verifier
 	r.submitter = newSubmitter(runtime, r.getQueueDelay)
 	r.leases = lease.NewClient(runtime.Endpoint, r.submitter.log.GetLeader)

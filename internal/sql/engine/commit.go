@@ -65,7 +65,8 @@ func (session *Session) commitTransaction() error {
 		return err
 	}
 	// Another attempt under the key may be pending at any node of the party, and would turn the abort into a repetition.
-	if request.IdempotencyKey == "" {
+	// A body that shares keys is withheld all the same, and the retry finds that attempt.
+	if request.IdempotencyKey == "" || request.SharesKeys {
 		if conflict, isLost := transaction.FindAppliedConflict(); isLost {
 			session.last.pendingPosition = session.engine.node.SubmitAborted(request, conflict)
 			return session.explainAbort(txn.CommitResult{Outcome: conflict}, request.Body)

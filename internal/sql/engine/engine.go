@@ -58,6 +58,7 @@ type Node interface {
 	// Commit orders a transaction and returns once this node has applied it.
 	Commit(ctx context.Context, request txn.CommitRequest) (txn.CommitResult, error)
 	// SubmitAborted orders a transaction that has lost conflict, without waiting. The channel receives its position, or 0 if it gets none.
+	// It does not order one with request.SharesKeys.
 	SubmitAborted(request txn.CommitRequest, conflict proof.Outcome) <-chan proof.Position
 	// ConfirmCommit waits until a commit found in the state at height has what Commit
 	// ensures: a receipt, and visibility on all nodes of the party.

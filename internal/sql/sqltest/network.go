@@ -75,7 +75,8 @@ func (network *Network) StartNode(party proof.PartyID, editConfig func(*sql.Conf
 	if editConfig != nil {
 		editConfig(&config)
 	}
-	started.keyring = keyringtest.New(network.Replay, &network.Payloads, party, config.Engine.PartySecret)
+	started.KeyOrigin = keyringtest.Origin{Ledger: network.Replay, Party: party}
+	started.keyring = started.KeyOrigin.NewKeyring(&network.Payloads, config.Engine.PartySecret)
 	server, err := sql.NewServer(config)
 	require.NoError(network.t, err)
 	result := make(chan error)

@@ -19,6 +19,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/internal/txn/keyring"
+	"github.com/vinterhall/vinterdb/internal/txn/keyring/keyringtest"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -31,6 +32,8 @@ type Node struct {
 	BeforeCommit atomic.Pointer[func() error]
 	// BeforeKeyedCommit is BeforeCommit for commits with an idempotency key, which excludes fences.
 	BeforeKeyedCommit atomic.Pointer[func() error]
+	// KeyOrigin has the clock of the node's keyring.
+	KeyOrigin keyringtest.Origin
 	// LosesOutcomes makes Commit report an unknown outcome after it has ordered the transaction.
 	LosesOutcomes atomic.Bool
 	// OmitsRequestRecords makes Commit order each body without its request record, as before format version 3.
@@ -187,7 +190,10 @@ func (simulated *Node) PeekAutoIncrement(id table.ID) (uint64, error) {
 
 // SubmitAborted implements engine.Node. It waits, so that positions are deterministic.
 func (simulated *Node) SubmitAborted(request txn.CommitRequest, _ proof.Outcome) <-chan proof.Position {
-	result, _ := simulated.Commit(context.Background(), request) // A failure leaves the position 0.
+	var result txn.CommitResult
+	if !request.SharesKeys {
+		result, _ = simulated.Commit(context.Background(), request) // A failure leaves the position 0.
+	}
 	assert.False(simulated.network.t, result.Position != 0 && result.Outcome.IsCommitted(), "a transaction committed after its early abort")
 	position := make(chan proof.Position, 1)
 	position <- result.Position

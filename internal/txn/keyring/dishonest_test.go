@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/txn/keyring"
+	"github.com/vinterhall/vinterdb/internal/txn/keyring/keyringtest"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/confidential"
 	"github.com/vinterhall/vinterdb/proof/expr"
@@ -199,4 +200,27 @@ func TestPartyNeverWritesUnderKeysThatOthersMadeInItsName(t *testing.T) {
 	m.RequireCommitted(m.RunCommands(2, txbody.PublishReaderKey{KeyNumber: 2, PublicKey: confidential.GeneratePrivateKey().DerivePublicKey()}))
 	require.ErrorContains(t, m.bufferInsert(m.begin(2), newOffer(2, "party2", nil, 1)), keyring.OtherSecret.String())
 	m.requireReaders(1, `[1 "secret terms"]`, 2)
+}
+
+// A log can show a party a branch on which its adversary holds the party ID and key number that another party has after the recovery.
+func TestSetKeyOfAnAbandonedBranchOpensNothingOnAnother(t *testing.T) {
+	abandoned := newMarket(t, newOffers())
+	creatorKey, err := catalog.ReadReaderKey(abandoned.Store.Snapshot().GetData, 1, 1)
+	require.NoError(t, err)
+	recovered := replaytest.New(t, replaytest.Options{Genesis: abandoned.Genesis})
+	recovered.RequireCommitted(recovered.RunCommands(1, txbody.PublishReaderKey{
+		KeyNumber: 1, PublicKey: creatorKey.PublicKey, EncryptedPrivateKey: creatorKey.EncryptedPrivateKey,
+	}))
+	keyringtest.PublishKeys(t, recovered)
+
+	schema := abandoned.getSchema()
+	chooseSet := func(ledger *replaytest.Ledger, buyer any) *confidential.SetKey {
+		values, _ := newOffer(1, "party1", buyer, 4150).buildRow(schema)
+		change := policy.ReaderChange{Schema: schema, Rule: &schema.Policy.ConfidentialRules[0], NewValues: values}
+		set, err := keyringtest.New(ledger, nil, 1, keyringtest.GetSecret(1)).ChooseSet(t.Context(), &change, 0)
+		require.NoError(t, err)
+		return set.SetKey
+	}
+	require.True(t, chooseSet(abandoned.Ledger, nil).Equal(chooseSet(recovered, nil)), "both branches must have the creator's private key")
+	require.False(t, chooseSet(abandoned.Ledger, "party2").Equal(chooseSet(recovered, "party2")))
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
-	"github.com/vinterhall/vinterdb/internal/replay"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -31,11 +30,20 @@ type Config struct {
 	Payloads payload.Reader
 	// GetMembership returns the membership in force after the newest height of Store.
 	GetMembership func() *proof.Membership
-	// Now estimates the timestamp of the next batch.
-	Now func() proof.Timestamp
-	// CommitCommand commits a transaction with one command, and returns its affected-row count once Store has applied it. An abort
-	// is an error. It is nil for a node that only reads.
-	CommitCommand func(context.Context, txbody.Command) (uint64, error)
+	// Origin is nil for a node that only reads.
+	Origin Origin
+}
+
+// Origin is the part of a node that submits transactions.
+type Origin interface {
+	// CommitKeyCommand commits a transaction with one command, and returns its affected-row count once Config.Store has applied it.
+	// An abort is an error.
+	CommitKeyCommand(ctx context.Context, command txbody.Command) (uint64, error)
+	// GetTimes returns the timestamp of the newest applied batch, and the time of the node's own clock.
+	GetTimes() (ledgerTime, clockTime proof.Timestamp)
+	// AdvanceLedgerTime requests batches until the ledger's time reaches target or a timeout ends, and returns the time that it has reached.
+	// It fails if no batch arrives.
+	AdvanceLedgerTime(ctx context.Context, target proof.Timestamp) (proof.Timestamp, error)
 }
 
 // Keyring is safe for concurrent use. It caches by set ID, so it must not outlive a change of branch.
@@ -55,12 +63,6 @@ func New(config Config) *Keyring {
 		config: config, networkID: config.GetMembership().NetworkID,
 		ownSets: ownSetIndex{keys: map[string]SetKey{}, scannedIDs: map[string]proof.Position{}, creations: map[string]chan struct{}{}},
 	}
-}
-
-// PredictAbort is replay.PredictAbort for a transaction of the party.
-func (keyring *Keyring) PredictAbort(ctx context.Context, body []byte, attachments []proof.Attachment) (*proof.Outcome, error) {
-	config := &keyring.config
-	return replay.PredictAbort(ctx, config.Store, config.GetMembership(), config.Now(), &proof.Transaction{Party: config.Party, Body: body, Attachments: attachments})
 }
 
 // knownSet is a reader set from this party's point of view.

@@ -159,8 +159,16 @@ func (keyring *Keyring) findOrCreateSet(ctx context.Context, name string, member
 	if err != nil {
 		return SetKey{}, err
 	}
+	publicKeys := make([][]byte, len(members))
+	for index, member := range members {
+		published, err := catalog.ReadReaderKey(get, member.Party, member.KeyNumber)
+		if err != nil {
+			return SetKey{}, err
+		}
+		publicKeys[index] = published.PublicKey
+	}
 	setContext := confidential.NewSetContext(keyring.networkID, party, members)
-	derived := setContext.DeriveSetKey(privateKey)
+	derived := setContext.DeriveSetKey(privateKey, publicKeys)
 	key := SetKey{IsShared: len(members) > 1, SetKey: confidential.NewSetKey(derived)}
 	if key.ID, err = keyring.findNewestSet(ctx, name); err != nil {
 		return key, err
@@ -170,13 +178,9 @@ func (keyring *Keyring) findOrCreateSet(ctx context.Context, name string, member
 		}
 	}
 	for index := range members {
-		published, err := catalog.ReadReaderKey(keyring.getSnapshot(ctx).GetData, members[index].Party, members[index].KeyNumber)
-		if err != nil {
-			return key, err
-		}
-		members[index].WrappedKey = setContext.WrapSetKey(derived, published.PublicKey)
+		members[index].WrappedKey = setContext.WrapSetKey(derived, publicKeys[index])
 	}
-	id, err := keyring.config.CommitCommand(ctx, txbody.CreateReaderSet{Members: members})
+	id, err := keyring.config.Origin.CommitKeyCommand(ctx, txbody.CreateReaderSet{Members: members})
 	key.ID = proof.Position(id)
 	return key, err
 }

@@ -78,7 +78,7 @@ func (keyring *Keyring) GetNewestKey(ctx context.Context) (newest catalog.Newest
 // PublishKey commits a new key with the given number. It fails if another node of the party has done so first.
 func (keyring *Keyring) PublishKey(ctx context.Context, number uint32) error {
 	privateKey := confidential.GeneratePrivateKey()
-	_, err := keyring.config.CommitCommand(ctx, txbody.PublishReaderKey{
+	_, err := keyring.config.Origin.CommitKeyCommand(ctx, txbody.PublishReaderKey{
 		KeyNumber: number, PublicKey: privateKey.DerivePublicKey(), EncryptedPrivateKey: keyring.config.Secret.EncryptValue(formatKeyName(number), privateKey[:]),
 	})
 	return err

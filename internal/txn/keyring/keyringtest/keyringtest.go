@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -23,19 +24,44 @@ func GetSecret(party proof.PartyID) []byte {
 	return bytes.Repeat([]byte{byte(party)}, account.SecretSize)
 }
 
-// New returns the keyring of a node that has just started.
-func New(ledger *replaytest.Ledger, payloads payload.Reader, party proof.PartyID, secret []byte) *keyring.Keyring {
+// Origin implements keyring.Origin.
+type Origin struct {
+	Ledger *replaytest.Ledger
+	Party  proof.PartyID
+	// ClockOffset is added to the log's clock to give the node's.
+	ClockOffset time.Duration
+}
+
+// CommitKeyCommand implements keyring.Origin.
+func (origin *Origin) CommitKeyCommand(_ context.Context, command txbody.Command) (uint64, error) {
+	outcome := origin.Ledger.Commit(origin.Party, &txbody.Body{Commands: []txbody.Command{command}})
+	if !outcome.IsCommitted() {
+		return 0, fmt.Errorf("%T aborted: %s %s", command, outcome.Code, outcome.Detail)
+	}
+	return outcome.AffectedRows, nil
+}
+
+// GetTimes implements keyring.Origin for a ledger that has been idle since the epoch.
+func (origin *Origin) GetTimes() (ledgerTime, clockTime proof.Timestamp) {
+	return 0, origin.Ledger.GetNow().Add(origin.ClockOffset)
+}
+
+// AdvanceLedgerTime implements keyring.Origin. It adds no batch, which would shift the heights in tests.
+func (origin *Origin) AdvanceLedgerTime(context.Context, proof.Timestamp) (proof.Timestamp, error) {
+	return origin.Ledger.GetNow(), nil
+}
+
+// NewKeyring returns the keyring of a node that has just started.
+func (origin *Origin) NewKeyring(payloads payload.Reader, secret []byte) *keyring.Keyring {
 	return keyring.New(keyring.Config{
-		Party: party, Secret: requestrecord.NewCipher(party, secret), Store: ledger.Store, Payloads: payloads, Now: ledger.GetNow,
-		GetMembership: func() *proof.Membership { return ledger.History.Latest() },
-		CommitCommand: func(_ context.Context, command txbody.Command) (uint64, error) {
-			outcome := ledger.Commit(party, &txbody.Body{Commands: []txbody.Command{command}})
-			if !outcome.IsCommitted() {
-				return 0, fmt.Errorf("%T aborted: %s %s", command, outcome.Code, outcome.Detail)
-			}
-			return outcome.AffectedRows, nil
-		},
+		Party: origin.Party, Secret: requestrecord.NewCipher(origin.Party, secret), Store: origin.Ledger.Store, Payloads: payloads, Origin: origin,
+		GetMembership: func() *proof.Membership { return origin.Ledger.History.Latest() },
 	})
+}
+
+// New is Origin.NewKeyring for a node with the log's clock.
+func New(ledger *replaytest.Ledger, payloads payload.Reader, party proof.PartyID, secret []byte) *keyring.Keyring {
+	return (&Origin{Ledger: ledger, Party: party}).NewKeyring(payloads, secret)
 }
 
 // PublishKeys publishes a key under GetSecret for each party that has none.
