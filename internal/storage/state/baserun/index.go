@@ -44,12 +44,7 @@ func (section *Section) findKeyPage(key []byte, filtering Filtering) (page int, 
 		return 0, isPrefix && bytes.HasPrefix(section.firstKey, key), true
 	}
 	page = section.findPage(key)
-	isCertain = section.Filtering != filtering
-	if next := page + 1; isPrefix && next < len(section.pages) && (len(key) < section.commonLength+8 || section.prefixes[next] == section.loadPrefix(key)) {
-		isCertain = isCertain || bytes.HasPrefix(section.getFirstKey(next), key)
-	}
-	runtime.KeepAlive(section)
-	return page, true, isCertain
+	return page, true, section.Filtering != filtering || isPrefix && page+1 < len(section.pages) && section.startsWithPrefix(page+1, key)
 }
 
 // locateKey returns the first page that may have key, without I/O. hash is sortedrun.HashKey(key).

@@ -3,7 +3,6 @@ package baserun
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"runtime"
 	"slices"
 	"sort"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/offheap"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
-	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
@@ -29,9 +27,9 @@ type Run struct {
 	ByteCount uint64
 
 	storage *Storage
-	// pages and prefixes have an element for each page of each section, and are in regions.
+	// pages and fragments have an element for each page of each section, and are in regions.
 	pages     []pageLocation
-	prefixes  []uint64
+	fragments []keyFragment
 	directory []byte
 	regions   [3]*offheap.Region
 
@@ -73,9 +71,8 @@ type Section struct {
 	// firstPage counts the pages of the earlier sections, and firstFilter those of them with filters.
 	firstPage, firstFilter int
 	pages                  []pageLocation
-	// prefixes has 8 bytes of each page's first key, after the commonLength bytes that all keys share.
-	prefixes     []uint64
-	commonLength int
+	// fragments has a part of the first key of each page but the first.
+	fragments []keyFragment
 
 	getUpperTree func() *merkle.Tree
 }
@@ -119,32 +116,6 @@ func (run *Run) findFilteredPage(filter int) int {
 func (section *Section) getFirstKey(page int) []byte {
 	reader := canon.NewReader(section.run.directory[section.pages[page].recordOffset:])
 	return reader.ReadBytes()
-}
-
-func (section *Section) loadPrefix(key []byte) uint64 {
-	var prefix [8]byte
-	copy(prefix[:], key[min(section.commonLength, len(key)):])
-	return binary.BigEndian.Uint64(prefix[:])
-}
-
-// findPage returns the last page whose first key is at most key, or the first page.
-func (section *Section) findPage(key []byte) int {
-	if bytes.Compare(key, section.firstKey) <= 0 {
-		return 0
-	} else if bytes.Compare(key, section.lastKey) >= 0 {
-		return len(section.pages) - 1
-	}
-	page, prefixes, prefix := 0, section.prefixes, section.loadPrefix(key)
-	for end := len(prefixes); page+1 < end; {
-		middle := int(uint(page+end) / 2)
-		if prefixes[middle] < prefix || prefixes[middle] == prefix && bytes.Compare(section.getFirstKey(middle), key) <= 0 {
-			page = middle
-		} else {
-			end = middle
-		}
-	}
-	runtime.KeepAlive(section)
-	return page
 }
 
 // mayOverlap is false only if the section has no key in [lower, upper). A nil upper is unbounded.
@@ -210,7 +181,7 @@ func (storage *Storage) newRun(descriptor keyrun.BaseRun, sections []keyrun.Base
 	if run.pages, run.regions[0], err = offheap.Allocate[pageLocation](pageCount); err != nil {
 		return nil, err
 	}
-	if run.prefixes, run.regions[1], err = offheap.Allocate[uint64](pageCount); err != nil {
+	if run.fragments, run.regions[1], err = offheap.Allocate[keyFragment](pageCount); err != nil {
 		return nil, err
 	}
 	run.regions[2] = region
@@ -251,7 +222,7 @@ func (loader *runLoader) addSection(described keyrun.BaseSection) error {
 	run, pageCount := loader.run, int(countPages(&described))
 	section := &Section{
 		BaseSection: described, run: run, firstPage: loader.pageCount, firstFilter: loader.filterCount,
-		pages: run.pages[loader.pageCount:][:pageCount], prefixes: run.prefixes[loader.pageCount:][:pageCount],
+		pages: run.pages[loader.pageCount:][:pageCount], fragments: run.fragments[loader.pageCount:][:pageCount],
 	}
 	section.getUpperTree = sync.OnceValue(section.buildUpperTree)
 	reader := canon.NewReader(run.directory[loader.offset:][:described.DirectoryLength])
@@ -272,10 +243,7 @@ func (loader *runLoader) addSection(described keyrun.BaseSection) error {
 		return err
 	}
 	section.firstKey = bytes.Clone(section.getFirstKey(0))
-	section.commonLength = sortedrun.CountSharedBytes(section.firstKey, section.lastKey)
-	for page := range section.prefixes {
-		section.prefixes[page] = section.loadPrefix(section.getFirstKey(page))
-	}
+	section.fillFragments(0, pageCount, section.firstKey, section.lastKey)
 	run.Sections, loader.offset = append(run.Sections, section), loader.offset+described.DirectoryLength
 	return nil
 }
