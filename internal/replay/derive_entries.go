@@ -176,7 +176,7 @@ func (executor *executor) chargeCollatedText(schema *table.Schema, row []byte, d
 			}
 			if values == nil {
 				values = resizeValues(&executor.current, schema)
-				if err := schema.DecodeRow(values, row); err != nil {
+				if err := schema.DecodeColumns(values, row, computeIndexedColumns(schema)); err != nil {
 					return err
 				}
 			}
@@ -184,4 +184,11 @@ func (executor *executor) chargeCollatedText(schema *table.Schema, row []byte, d
 		}
 	}
 	return executor.chargeWork(workPerCollatedByte * byteCount)
+}
+
+func computeIndexedColumns(schema *table.Schema) (columns table.ColumnSet) {
+	for i := range schema.Indexes {
+		columns |= schema.Indexes[i].ColumnSet()
+	}
+	return columns
 }

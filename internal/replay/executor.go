@@ -63,6 +63,8 @@ type executor struct {
 	// precomputed belongs to the write that is being staged, or is nil.
 	precomputed *precomputedChange
 	derived     *derivedRow // Likewise.
+	// absenceHeight is 0, or the result of state.Store.FindUniqueKeyAbsence for the key that checkUnique is checking.
+	absenceHeight proof.Height
 
 	// retained holds derived keys and rows, which the state writer aliases.
 	retained                   arena

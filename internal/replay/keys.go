@@ -241,7 +241,9 @@ func (executor *executor) checkUnique(change *rowChange, index *table.Index) err
 	if err != nil || value == nil {
 		return err
 	}
-	if isDuplicate, err := executor.hasRows(prefix, value, 2); err != nil || !isDuplicate {
+	executor.absenceHeight = change.getDerived().getAbsenceHeight(index)
+	isDuplicate, err := executor.hasRows(prefix, value, 2)
+	if executor.absenceHeight = 0; err != nil || !isDuplicate {
 		return err
 	}
 	return newDuplicateAbort(change.schema, index, value)

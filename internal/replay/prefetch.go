@@ -21,6 +21,7 @@ type PartyWait struct {
 // rowRequester lists the keys that a batch names. Looking them up in groups, before the serial stage, saves that stage
 // time even in memory. The speculator covers all other reads. It affects no result, so it skips whatever is invalid.
 type rowRequester struct {
+	store      *state.Store
 	catalog    *catalog.Catalog
 	prefetcher *state.Prefetcher
 	plans      *insertPlans
@@ -30,7 +31,7 @@ type rowRequester struct {
 // prefetchRows continues in the background if it must wait for the disk.
 func (replayer *Replayer) prefetchRows(prepared *Prepared) {
 	prepared.prefetcher = replayer.store.NewPrefetcher()
-	requester := rowRequester{catalog: prepared.assumedCatalog, prefetcher: prepared.prefetcher, plans: &replayer.insertPlans}
+	requester := rowRequester{store: replayer.store, catalog: prepared.assumedCatalog, prefetcher: prepared.prefetcher, plans: &replayer.insertPlans}
 	oldestSnapshot := proof.Height(replayer.oldestSnapshot.Load())
 	for i := range prepared.submissions {
 		submission := &prepared.submissions[i]
@@ -117,6 +118,9 @@ func (requester *rowRequester) requestRows(body *preparedBody, isOld bool) {
 		for j := range body.Tables[i].Writes {
 			if derived := &derivedRows[j]; derived.schema != nil {
 				requester.requestParents(derived, body.Tables[i].Writes[j].Key)
+				if len(body.derivedRows) < 2*minRowsPerWorker { // precheckUniqueKeys uses several cores.
+					derived.findAbsences(requester.store, body.Tables[i].Writes[j].Key)
+				}
 			}
 		}
 		derivedRows = derivedRows[len(body.Tables[i].Writes):]

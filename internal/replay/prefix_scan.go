@@ -88,7 +88,7 @@ func (cursor *prefixCursor) excludesUniqueKey(prefix indexPrefix) (bool, error) 
 		return false, nil
 	}
 	sought := indexGap{cursor.schema.ID, prefix.index.ID, cursor.unread.Lower, cursor.unread.Upper}
-	if location := cursor.executor.writer.LocateUniqueKey(cursor.schema, prefix.index, sought.lower); location != state.PossiblyOnDisk {
+	if location := cursor.executor.writer.LocateUniqueKey(cursor.schema, prefix.index, sought.lower, cursor.executor.absenceHeight); location != state.PossiblyOnDisk {
 		return location == state.Absent, nil
 	}
 	if gap, isFound := cursor.gaps.findGap(sought.table, sought.index, sought.lower); isFound && bytes.Compare(gap.lower, sought.upper) < 0 {

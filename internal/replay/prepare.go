@@ -59,6 +59,8 @@ type preparedBody struct {
 	idempotencyKey catalog.IdempotencyKey
 	// derivedRows has an element for each write.
 	derivedRows []derivedRow
+	// ledgerBytes is the size of the transaction's encoding and payloads.
+	ledgerBytes int
 	// firstTask is the index of the first write in the batch's taskList, if there is one.
 	firstTask int
 }
@@ -134,7 +136,9 @@ func (prepared *Prepared) prepareGroup(start, end int, decoder *bodyDecoder, wor
 		submission := &prepared.submissions[i]
 		*submission = prepareSubmission(&prepared.Batch.Submissions[i], decoder.signatureChecks[i-start].IsValid, prepared.membership, decoder)
 		for j := range submission.bodies {
-			if key := submission.Transactions[j].IdempotencyKey; len(key) > 0 {
+			transaction := &submission.Transactions[j]
+			submission.bodies[j].ledgerBytes = transaction.EncodedSize() + countPayloadBytes(transaction.Attachments)
+			if key := transaction.IdempotencyKey; len(key) > 0 {
 				submission.bodies[j].idempotencyKey = decoder.buildIdempotencyKey(submission.party.ID, key)
 			}
 			decoder.hasCommands = decoder.hasCommands || len(submission.bodies[j].Commands) > 0

@@ -6,6 +6,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -87,6 +88,9 @@ type derivedRow struct {
 	collatedBytes [maxDerivedColumns]uint16
 	// nullIndexes has a bit for each index with a NULL.
 	nullIndexes uint16
+	// absentIndexes has a bit for each unique index in which state.Store.FindUniqueKeyAbsence returned absenceHeight for the row's key.
+	absentIndexes uint16
+	absenceHeight proof.Height
 }
 
 // deriveRow leaves out the rows whose entries could be expensive or too long.
@@ -134,6 +138,30 @@ func (derived *derivedRow) findPrefix(prefix indexPrefix, primaryKey []byte) (va
 		}
 	}
 	return value, 0
+}
+
+// findAbsences saves the serial stage the filters of the unique indexes, which are seldom in the CPU cache.
+func (derived *derivedRow) findAbsences(store *state.Store, primaryKey []byte) {
+	for position := range derived.schema.Indexes {
+		index := &derived.schema.Indexes[position]
+		if !index.Unique || derived.nullIndexes&(1<<position) != 0 {
+			continue
+		}
+		key, _ := derived.findPrefix(newFullPrefix(derived.schema, index), primaryKey)
+		if height := store.FindUniqueKeyAbsence(derived.schema.ID, index, key); height != 0 && (derived.absentIndexes == 0 || height == derived.absenceHeight) {
+			derived.absentIndexes, derived.absenceHeight = derived.absentIndexes|1<<position, height
+		}
+	}
+}
+
+// getAbsenceHeight returns 0 unless findAbsences has a result for index. It accepts a nil receiver.
+func (derived *derivedRow) getAbsenceHeight(index *table.Index) proof.Height {
+	for position := 0; derived != nil && derived.absentIndexes>>position != 0; position++ {
+		if &derived.schema.Indexes[position] == index && derived.absentIndexes&(1<<position) != 0 {
+			return derived.absenceHeight
+		}
+	}
+	return 0
 }
 
 // hasKey reports whether write.Key is the write's primary key, and its row, if it has a whole one, is valid.

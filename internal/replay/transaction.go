@@ -28,7 +28,7 @@ func (executor *executor) executeTransaction(position proof.Position, transactio
 	if err := executor.commitChanges(); err != nil {
 		return proof.Outcome{}, err
 	}
-	executor.recordUsage(executor.party.ID, work, executor.storedBytes+uint64(transaction.EncodedSize()+countPayloadBytes(transaction.Attachments)))
+	executor.recordUsage(executor.party.ID, work, executor.storedBytes+uint64(body.ledgerBytes))
 	return outcome, nil
 }
 

@@ -144,9 +144,13 @@ func (layers *indexLayers) findHint(space lsm.Space, hash uint32) (index uint64,
 
 // prefetchKey starts loading the hints and the filter of key into the CPU cache.
 func (layers *indexLayers) prefetchKey(store *Store, space lsm.Space, key []byte, hash uint32) {
+	layers.prefetchHints(space, hash)
+	store.lsm.PrefetchFilter(space, key)
+}
+
+func (layers *indexLayers) prefetchHints(space lsm.Space, hash uint32) {
 	layers.active.getChanges(space).GetHints().Prefetch(hash)
 	layers.previous.getChanges(space).GetHints().Prefetch(hash)
-	store.lsm.PrefetchFilter(space, key)
 }
 
 // findNewestVersion returns the index of a version of key that is at least as new as its version at

@@ -8,6 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/overlay"
 	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
+	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -56,15 +57,31 @@ func (writer *Writer) PrepareUniqueLookups(id table.ID) {
 	}
 }
 
-// LocateUniqueKey consults the hashes for a key of a unique secondary index, with this batch's writes.
-func (writer *Writer) LocateUniqueKey(schema *table.Schema, index *table.Index, key []byte) KeyLocation {
+// FindUniqueKeyAbsence returns the height of the last sync point if a row can have key, of a unique secondary index, only
+// through a write above that height. Otherwise, or if only a read of the disk can tell, it returns 0. It is safe for concurrent use.
+func (store *Store) FindUniqueKeyAbsence(id table.ID, index *table.Index, key []byte) proof.Height {
+	if height := store.SyncedHeight(); store.lsm.IsPrefixKnownAbsent(newSpace(spaceLive, id, index.ID), key, len(index.Columns)) {
+		return height
+	}
+	return 0
+}
+
+// LocateUniqueKey consults the hashes for a key of a unique secondary index, with this batch's writes. absenceHeight is 0, or an
+// earlier result of FindUniqueKeyAbsence, which replaces the filters until the next sync point.
+func (writer *Writer) LocateUniqueKey(schema *table.Schema, index *table.Index, key []byte, absenceHeight proof.Height) KeyLocation {
 	store, target := writer.store, writer.store.tables[schema.ID]
 	if target == nil {
 		return Absent
 	}
 	layers, space, hash := store.layers.Load(), newSpace(spaceLive, schema.ID, index.ID), target.hashUniqueKey(index, key)
 	unsynced := layers.omitSyncedBuffer(store)
-	unsynced.prefetchKey(store, space, key, uint32(hash>>32))
+	// The synced height only grows, so reading it second shows that unsynced has all committed writes above absenceHeight.
+	isAbsentOnDisk := absenceHeight != 0 && absenceHeight == store.SyncedHeight()
+	if isAbsentOnDisk {
+		unsynced.prefetchHints(space, uint32(hash>>32))
+	} else {
+		unsynced.prefetchKey(store, space, key, uint32(hash>>32))
+	}
 	for _, buffers := range writer.previous {
 		if buffers.mayHaveUniqueKey(target, schema, hash) {
 			return PossiblyAnywhere
@@ -74,7 +91,7 @@ func (writer *Writer) LocateUniqueKey(schema *table.Schema, index *table.Index, 
 		return PossiblyAnywhere
 	}
 	switch {
-	case store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)):
+	case isAbsentOnDisk || store.lsm.IsPrefixKnownAbsent(space, key, len(index.Columns)):
 		return Absent
 	case layers.hasUniqueKey(space, key, hash):
 		return PossiblyAnywhere
@@ -84,7 +101,7 @@ func (writer *Writer) LocateUniqueKey(schema *table.Schema, index *table.Index, 
 
 // IsUniqueKeyAbsent is true only if no row has key. It avoids scans, and the indexes in which a seek has passed many removed entries.
 func (writer *Writer) IsUniqueKeyAbsent(schema *table.Schema, index *table.Index, key []byte) bool {
-	location := writer.LocateUniqueKey(schema, index, key)
+	location := writer.LocateUniqueKey(schema, index, key, 0)
 	if location != PossiblyOnDisk || writer.store.lsm.HadLongSeek(newSpace(spaceLive, schema.ID, index.ID)) {
 		return location == Absent
 	}

@@ -27,7 +27,7 @@ func encodeCategory(schema *table.Schema, category int) []byte {
 
 func mayHaveCategory(t *testing.T, writer *state.Writer, schema *table.Schema, category int) bool {
 	key := encodeCategory(schema, category)
-	if location := writer.LocateUniqueKey(schema, &schema.Indexes[0], key); location != state.PossiblyOnDisk {
+	if location := writer.LocateUniqueKey(schema, &schema.Indexes[0], key, 0); location != state.PossiblyOnDisk {
 		return location != state.Absent
 	}
 	found, err := writer.SeekUniqueKey(schema.ID, &schema.Indexes[0], key)
@@ -65,6 +65,36 @@ func TestUniqueKeyIsFoundInEveryLayer(t *testing.T) {
 			second = beginBatch()
 		}
 		second.Abort(state.ErrClosed)
+	}
+}
+
+func TestEarlierAbsenceHidesNoUniqueKey(t *testing.T) {
+	store, schema := statetest.Open(t, vfs.NewMem()), newUniqueSchema(t)
+	index, key := &schema.Indexes[0], encodeCategory(schema, 1)
+	runBatch := func(run func(*state.Writer)) {
+		writer, err := store.Begin()
+		require.NoError(t, err)
+		run(writer)
+		_, err = writer.Commit(nil)
+		require.NoError(t, err)
+	}
+	runBatch(func(*state.Writer) {})
+	require.NoError(t, store.Sync())
+	absenceHeight := store.FindUniqueKeyAbsence(schema.ID, index, key)
+	require.EqualValues(t, 1, absenceHeight)
+	requirePossible := func(writer *state.Writer) {
+		require.NotEqual(t, state.Absent, writer.LocateUniqueKey(schema, index, key, absenceHeight))
+	}
+	runBatch(func(writer *state.Writer) {
+		_, err := writer.Put(testTableID, schema, statetest.NewWrite(schema, 1, 1, nil))
+		require.NoError(t, err)
+		requirePossible(writer)
+		require.Equal(t, state.Absent, writer.LocateUniqueKey(schema, index, encodeCategory(schema, 2), absenceHeight))
+	})
+	for range 3 {
+		runBatch(requirePossible)
+		require.NoError(t, store.Sync())
+		require.Zero(t, store.FindUniqueKeyAbsence(schema.ID, index, key))
 	}
 }
 
