@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sort"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
@@ -201,17 +202,27 @@ func (target *tableStore) repairVersions(damage *DamageError, peer Peer) error {
 // groupFetcher returns the authentic records of a group, and the frontier before them.
 type groupFetcher func(firstIndex uint64, peer Peer) (before merkle.Frontier, records []recordlog.Record, _ error)
 
-func (store *Store) repairGroups(log *recordlog.Log, damage *DamageError, peer Peer, fetchGroup groupFetcher) error {
-	const maxGroupCount = 1 << 17 // A lost archive object of the smallest records has fewer.
-	// The offset of a group comes from the intact record before it, so the repair starts with the first damaged group.
-	lastGroup := uint64(damage.Index) / recordlog.GroupLength
-	group := lastGroup
-	for ; group > 0 && lastGroup-group < maxGroupCount; group-- {
-		if _, err := log.FindRecordEnd(group*recordlog.GroupLength - 1); err == nil {
-			break
+// findRepairStart returns a group up to lastGroup that follows an intact record, which gives its offset. It takes a logarithmic
+// number of reads, because each can be a request for a lost archive object.
+func findRepairStart(log *recordlog.Log, lastGroup uint64) uint64 {
+	const maxDistance = 1 << 17 // A lost archive object of the smallest records has fewer groups.
+	hasOffset := func(distance int) bool {
+		if uint64(distance) == lastGroup {
+			return true
 		}
+		_, err := log.FindRecordEnd((lastGroup-uint64(distance))*recordlog.GroupLength - 1)
+		return err == nil
 	}
-	for ; group <= lastGroup; group++ {
+	low, high, limit := 0, 0, int(min(lastGroup, maxDistance))
+	for high < limit && !hasOffset(high) {
+		low, high = high+1, min(2*high+1, limit)
+	}
+	return lastGroup - uint64(low+sort.Search(high-low, func(offset int) bool { return hasOffset(low + offset) }))
+}
+
+func (store *Store) repairGroups(log *recordlog.Log, damage *DamageError, peer Peer, fetchGroup groupFetcher) error {
+	lastGroup := uint64(damage.Index) / recordlog.GroupLength
+	for group := findRepairStart(log, lastGroup); group <= lastGroup; group++ {
 		if err := store.repairGroup(log, damage.Table, group*recordlog.GroupLength, peer, fetchGroup); err != nil {
 			return fmt.Errorf("repair table=%d from index=%d: %w", damage.Table, group*recordlog.GroupLength, err)
 		}

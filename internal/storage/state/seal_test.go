@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -271,4 +272,36 @@ func TestLiveBitsOfASealedHeightAreReadSequentially(t *testing.T) {
 	require.NoError(t, snapshots[1].RebuildLiveBits(t.Context(), schema.ID, func(index proof.VersionIndex, isLive bool) { actual[index] = isLive }))
 	require.Equal(t, append(make([]bool, rowCount), slices.Repeat([]bool{true}, rowCount)...), actual)
 	require.Less(t, store.CountLogReads()-initialReadCount, uint64(rowCount/2))
+}
+
+func TestRepairOfALostArchiveTakesFewRequestsForMissingObjects(t *testing.T) {
+	t.Parallel()
+	var requestCount atomic.Int64
+	complete, disk := newCompleteStore(t, 3300), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpOpen && strings.HasPrefix(operation.Path, "/remote/") && strings.HasSuffix(operation.Path, ".zst") {
+			requestCount.Add(1)
+		}
+		return nil
+	}))
+	store := openSealingStore(t, disk)
+	complete.copyHeights(store.Store, complete.Height())
+	store.sealAll()
+	require.NoError(t, store.Close())
+	names, err := disk.List("/remote")
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasSuffix(name, ".zst") {
+			require.NoError(t, disk.Remove("/remote/"+name))
+		}
+	}
+
+	store = openSealingStore(t, disk)
+	const groupCount = 48
+	damage := store.FindSealedDamage(testTableID, groupCount*recordlog.GroupLength)
+	require.NotNil(t, damage)
+	requestCount.Store(0)
+	require.Error(t, store.Repair(damage, statetest.Peer{Store: statetest.Open(t, vfs.NewMem())}), "the peer is empty")
+	require.Less(t, requestCount.Load(), int64(groupCount/3))
+	require.NoError(t, store.Repair(damage, statetest.Peer{Store: complete.Store}))
+	require.True(t, store.IsRepaired(damage))
 }
