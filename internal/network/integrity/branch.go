@@ -18,12 +18,13 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 const (
 	// BranchDirectoryName is the subdirectory of the data directory that keeps abandoned branches.
-	BranchDirectoryName = "branches"
+	BranchDirectoryName = diskspace.BranchDirectoryName
 	branchFileSuffix    = ".branch"
 )
 

@@ -13,12 +13,10 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 )
-
-// damagedStateDirectoryName holds a state that could not be repaired, until its replacement is complete.
-const damagedStateDirectoryName = StateDirectoryName + ".damaged"
 
 func (partyNode *Node) scrubState(ctx context.Context) error {
 	return statesync.Scrubber{
@@ -100,7 +98,7 @@ func (partyNode *Node) waitForAnchor(ctx context.Context) {
 // would corrupt the state of every node at once, so nothing is deleted before a replacement exists.
 func (partyNode *Node) startRebuild(cause error) error {
 	runtime := partyNode.runtime
-	damagedPath := runtime.GetDataPath(damagedStateDirectoryName)
+	damagedPath := runtime.GetDataPath(diskspace.DamagedStateDirectoryName)
 	if partyNode.isRebuilding.Load() {
 		return errors.Join(fmt.Errorf("the rebuild of the state failed, and the earlier state remains in %s: %w", damagedPath, cause),
 			runtime.RemoveDataPath(StateDirectoryName))
@@ -127,7 +125,7 @@ func (partyNode *Node) removeDamagedState(ctx context.Context, height proof.Heig
 	if err := partyNode.State.Sync(); err != nil {
 		return err
 	}
-	if err := partyNode.runtime.RemoveDataPath(damagedStateDirectoryName); err != nil {
+	if err := partyNode.runtime.RemoveDataPath(diskspace.DamagedStateDirectoryName); err != nil {
 		return err
 	}
 	partyNode.isRebuilding.Store(false)

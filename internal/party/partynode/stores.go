@@ -13,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/party/payloadsync"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
+	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/internal/storage/hashindex"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
@@ -30,7 +31,7 @@ func (partyNode *Node) openStores(ctx context.Context) (_ *relay.Server, err err
 	if err := runtime.RemoveDataPath(RestoreDirectoryName); err != nil {
 		return nil, err
 	}
-	_, err = runtime.FS.Stat(runtime.GetDataPath(damagedStateDirectoryName))
+	_, err = runtime.FS.Stat(runtime.GetDataPath(diskspace.DamagedStateDirectoryName))
 	partyNode.isRebuilding.Store(err == nil)
 	partyNode.Ledger, err = partyNode.openLedger(ctx)
 	if err != nil {

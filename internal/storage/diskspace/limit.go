@@ -3,6 +3,7 @@ package diskspace
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,9 +20,18 @@ const (
 	minLimitPollInterval = 10 * time.Millisecond
 )
 
-// measureDirectory skips the files that vanish meanwhile.
-func measureDirectory(fileSystem vfs.FS, directory string) (byteCount uint64, fileCount int) {
+// These subdirectories count toward the disk, but not toward a limit. Neither can move to the archive, so a node would wait for their space forever.
+const (
+	// BranchDirectoryName keeps the batches that fork recoveries have abandoned.
+	BranchDirectoryName = "branches"
+	// DamagedStateDirectoryName holds a state that could not be repaired, until its replacement is complete.
+	DamagedStateDirectoryName = "state.damaged"
+)
+
+// measureDirectory skips excludedNames, and the files that vanish meanwhile.
+func measureDirectory(fileSystem vfs.FS, directory string, excludedNames ...string) (byteCount uint64, fileCount int) {
 	names, _ := fileSystem.List(directory)
+	names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(excludedNames, name) })
 	fileCount = len(names)
 	for _, name := range names {
 		path := fileSystem.PathJoin(directory, name)
@@ -44,7 +54,7 @@ func (monitor *Monitor) getUsableBytes() uint64 {
 
 // measureLimit returns the usage of a disk that the limit stands for, and the time until the next measurement.
 func (monitor *Monitor) measureLimit() (vfs.DiskUsage, time.Duration) {
-	usedBytes, fileCount := measureDirectory(monitor.fs, monitor.directory)
+	usedBytes, fileCount := measureDirectory(monitor.fs, monitor.directory, BranchDirectoryName, DamagedStateDirectoryName)
 	monitor.usedBytes.Store(usedBytes)
 	usableBytes := monitor.getUsableBytes()
 	usage := vfs.DiskUsage{TotalBytes: monitor.maxBytes, UsedBytes: usedBytes, AvailBytes: usableBytes - min(usedBytes, usableBytes)}

@@ -93,6 +93,16 @@ func TestLimitCountsTheFilesOfTheDirectory(t *testing.T) {
 	require.NoError(t, monitor.WaitForSpace(canceled, 1))
 }
 
+func TestLimitExcludesAbandonedBranchesAndADamagedState(t *testing.T) {
+	const maxBytes = 1 << 20
+	disk := vfs.NewMem()
+	for _, name := range []string{BranchDirectoryName, DamagedStateDirectoryName} {
+		require.NoError(t, disk.MkdirAll("data/"+name, 0o700))
+		require.NoError(t, durable.WriteFile(disk, "data/"+name+"/file", make([]byte, maxBytes)))
+	}
+	require.Equal(t, Normal, Open(disk, "data", maxBytes, slog.New(slog.DiscardHandler)).GetLevel())
+}
+
 func TestWaitForSpaceEndsWhenSpaceReturns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk, result := &smallDisk{FS: vfs.NewMem()}, make(chan error, 1)
