@@ -16,7 +16,10 @@ const (
 	averagedReadCount = 32
 	// maxAveragedReadTime keeps one read that waited for a core from making the disk slow.
 	maxAveragedReadTime = 8 * minSlowReadTime
-	remotePeriod        = 10 * time.Second
+	// From an average of minDoubtedReadTime on, a read that the page cache answers counts as instant, because only a lack of
+	// CPU time has slowed it. No single read raises a lower average to that of a slow disk.
+	minDoubtedReadTime = minSlowReadTime / 5
+	remotePeriod       = 10 * time.Second
 )
 
 // diskMonitor is a file system that notices slow reads.
@@ -44,16 +47,27 @@ func (monitor *diskMonitor) Open(name string, options ...vfs.OpenOption) (vfs.Fi
 }
 
 func (file monitoredFile) ReadAt(destination []byte, offset int64) (int, error) {
-	startTime := time.Now()
-	length, err := file.File.ReadAt(destination, offset)
-	if monitor, readTime := file.monitor, time.Since(startTime); len(destination) <= maxMonitoredReadBytes {
-		average := monitor.averageReadTime.Load()
-		monitor.averageReadTime.Store(average + (int64(min(readTime, maxAveragedReadTime))-average)/averagedReadCount)
-		if readTime >= minSlowReadTime {
-			monitor.slowReadTime.Add(int64(readTime))
-		}
+	if len(destination) > maxMonitoredReadBytes {
+		return file.File.ReadAt(destination, offset)
 	}
+	monitor, startTime := file.monitor, time.Now()
+	// Only the operating system's own files have their content at the same offsets of their descriptor.
+	if time.Duration(monitor.averageReadTime.Load()) >= minDoubtedReadTime && monitor.FS == vfs.Default &&
+		offset >= 0 && readFromPageCache(file.Fd(), destination, offset) {
+		monitor.recordRead(0)
+		return len(destination), nil
+	}
+	length, err := file.File.ReadAt(destination, offset)
+	monitor.recordRead(time.Since(startTime))
 	return length, err
+}
+
+func (monitor *diskMonitor) recordRead(readTime time.Duration) {
+	average := monitor.averageReadTime.Load()
+	monitor.averageReadTime.Store(average + (int64(min(readTime, maxAveragedReadTime))-average)/averagedReadCount)
+	if readTime >= minSlowReadTime {
+		monitor.slowReadTime.Add(int64(readTime))
+	}
 }
 
 // IsDiskSlow reports whether the last reads took so long that the next ones are worth other goroutines.

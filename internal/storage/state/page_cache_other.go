@@ -1,0 +1,5 @@
+//go:build !linux
+
+package state
+
+func readFromPageCache(uintptr, []byte, int64) bool { return false }
