@@ -49,8 +49,9 @@ type Keeper struct {
 }
 
 func getStoreOptions(runtime *node.Runtime, source *ledger.Store) payload.Options {
-	// maxOpenBytes bounds the index in memory, and the disk space that the archive cannot relieve.
-	const maxOpenBytes, segmentsPerLimit, openSharePerLimit = 256 << 20, 256, 16
+	// maxOpenBytes bounds what a restart reads, and the disk space that the archive cannot relieve. Segments stay open until replay has
+	// passed them, and beyond the limit a lagging node must read its batches again and fetch their payloads.
+	const maxOpenBytes, segmentsPerLimit, openSharePerLimit = 2 << 30, 256, 16
 	options := payload.Options{
 		FS: runtime.FS, Directory: runtime.GetDataPath(payload.DirectoryName), Ledger: source, Archive: runtime.Archive,
 		IsLogNode: runtime.Self.Role == proof.RoleLog, AbandonedDirectory: runtime.GetDataPath(integrity.BranchDirectoryName),

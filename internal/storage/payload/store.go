@@ -47,6 +47,7 @@ type Options struct {
 	// MaxSegmentBytes bounds the size at which a segment ends. Nodes share archive objects only if it is equal.
 	MaxSegmentBytes int64
 	// MaxOpenBytes, unless it is 0, is the size of the open segments and their index at which the store takes no further record.
+	// The index, which is in memory, then also has a limit of its own.
 	MaxOpenBytes int64
 	// IsLogNode says that old segments are deleted, so the first one need not start at height 1.
 	IsLogNode bool
@@ -194,12 +195,13 @@ func (store *Store) appendRecord(afterHeight, lastHeight proof.Height, record *R
 func (store *Store) HasRoom() bool {
 	store.indexMutex.RLock()
 	defer store.indexMutex.RUnlock()
-	var openBytes int64
+	const maxIndexBytes = 256 << 20
+	var segmentBytes, indexBytes int64
 	for _, segment := range store.open {
-		openBytes += segment.getSize() + int64(len(segment.slots))*int64(unsafe.Sizeof(slotEntry{}))
+		segmentBytes, indexBytes = segmentBytes+segment.getSize(), indexBytes+int64(len(segment.slots))*int64(unsafe.Sizeof(slotEntry{}))
 	}
 	// A segment is finished only once it has a successor.
-	return store.options.MaxOpenBytes == 0 || len(store.open) < 2 || openBytes < store.options.MaxOpenBytes
+	return store.options.MaxOpenBytes == 0 || len(store.open) < 2 || segmentBytes+indexBytes < store.options.MaxOpenBytes && indexBytes < maxIndexBytes
 }
 
 // HasSegments reports whether the store has any record.
