@@ -108,6 +108,33 @@ func TestConfidentialValuesSurviveRotationEmptyDisksAndAdmission(t *testing.T) {
 	require.Regexp(t, `3 +farm +NULL +4103`, report)
 }
 
+// A key under the wrong secret would make the values that others write meanwhile unreadable under the right one.
+func TestWrongSecretReplacesNoReaderKey(t *testing.T) {
+	t.Parallel()
+	const replica = "mill-replica1"
+	c := foundConsortiumWithBids(t, "farm", "mill")
+	secretPath, newSecretPath := c.loadConfig(replica).PartySecretFile, c.getPath("mill", "new.secret")
+	rightSecret, wrongSecret := c.readFile(secretPath), c.readFile(c.loadConfig(firstReplica).PartySecretFile)
+	restartWithSecret := func(secret string) {
+		c.writeFile(secretPath, secret)
+		c.stopNodes(syscall.SIGTERM, replica)
+		c.startNodes(replica)
+	}
+	restartWithSecret(wrongSecret)
+	c.waitForLogLine("does not open the party's newest reader key", replica)
+	c.execute(firstReplica, "INSERT INTO bids VALUES (2, 'farm', 'mill', 4102)")
+	restartWithSecret(rightSecret)
+	c.waitForReadablePrices(replica, "4101,4102")
+
+	// A party that has lost its secret rotates the one that it has instead.
+	restartWithSecret(wrongSecret)
+	c.run("key", "rotate-secret", "--config", c.getConfigPath(replica), "--output", newSecretPath)
+	restartWithSecret(c.readFile(newSecretPath))
+	c.waitForLogLine(`"key_number":2`, replica)
+	c.execute(replica, "INSERT INTO bids VALUES (3, 'mill', NULL, 4103)")
+	require.Equal(t, "4103", sqltest.QueryText(t, c.openDB(replica), "SELECT price FROM bids WHERE id = 3"))
+}
+
 // The abandoned branch and the new one each have a reader set and a payload, which a node must not confuse.
 func TestConfidentialValuesFollowAChangeOfBranch(t *testing.T) {
 	t.Parallel()

@@ -230,9 +230,25 @@ func TestRollingUpgradeActivatesTheLatestVersionUnderLoad(t *testing.T) {
 	}
 	require.Len(t, digests, 1)
 
+	readConfidentialValue(t, network)
 	addProofs(newAudit)
 	for _, path := range documents {
 		runProgram(t, newAudit, genesisFlag, "verify", path, formatCompletenessFlag(path))
 	}
 	runProgram(t, newAudit, append([]string{"replay", "--from-height=1", fmt.Sprint("--to-height=", height)}, verifierFlags...)...)
+}
+
+// readConfidentialValue checks that the parties publish their reader keys after the activation, without a restart.
+func readConfidentialValue(t *testing.T, network *clustertest.Cluster) {
+	network.WaitForStatus("party1-replica1", func(status httpapi.Status) bool { return !status.LacksReaderKey })
+	writer, reader := network.OpenDB("party1-replica1"), network.OpenDB("party2-replica2")
+	_, err := writer.Exec("CREATE TABLE bids (id INT PRIMARY KEY, buyer VARCHAR(64), price INT) POLICY (SELECT (price) BY ('party1', buyer))")
+	require.NoError(t, err)
+	clustertest.WaitUntil(t, func() error {
+		_, err := writer.Exec("REPLACE INTO bids VALUES (1, 'party2', 4150)")
+		return err
+	})
+	var price int
+	clustertest.WaitUntil(t, func() error { return reader.QueryRow("SELECT price FROM bids").Scan(&price) })
+	require.Equal(t, 4150, price)
 }

@@ -38,7 +38,8 @@ type Status struct {
 	PrunedHeight proof.Height `json:"pruned_height,omitzero"`
 	// BlockingJob is the position of a schema job that must end before a format version is activated, or 0.
 	BlockingJob proof.Position `json:"blocking_job,omitzero"`
-	// LacksReaderKey is set on a replica node until its party has published its first key for confidential columns.
+	// LacksReaderKey is set on a replica node until its party has published its first key for confidential columns, and
+	// while the node has a wrong or retired party secret.
 	LacksReaderKey bool `json:"lacks_reader_key,omitzero"`
 	// Leader is set on log nodes only.
 	Leader *bool `json:"leader,omitempty"`

@@ -84,7 +84,7 @@ func (r *replica) maintainReaderKey(ctx context.Context) error {
 
 func (r *replica) lacksReaderKey() bool {
 	newest, err := catalog.ReadNewestReaderKey(r.Store().Snapshot().GetData, r.Party())
-	return err == nil && newest.Number == 0 && r.applied.Load().membership.Rules().HasConfidentialColumns()
+	return r.hasUnrelatedSecret.Load() || err == nil && newest.Number == 0 && r.applied.Load().membership.Rules().HasConfidentialColumns()
 }
 
 // updateReaderKey reports whether the newest key is under this node's secret, and otherwise works toward that.
@@ -96,9 +96,20 @@ func (r *replica) updateReaderKey(ctx context.Context) (isCurrent bool, _ error)
 	if err != nil {
 		return false, err
 	} else if hasOwnSecret {
+		r.hasUnrelatedSecret.Store(false)
 		return true, r.reportSecret(ctx, nil)
 	} else if newest.Number == 0 {
 		return r.publishReaderKey(ctx, 1)
+	}
+	isNew, err := r.keyring.HasNewSecret(ctx, newest.Number)
+	if err != nil {
+		return false, err
+	} else if wasUnrelated := r.hasUnrelatedSecret.Swap(!isNew); !isNew {
+		if !wasUnrelated {
+			r.runtime.Logger.Error("party_secret_file does not open the party's newest reader key; restore the right file, or run 'vinterdb key rotate-secret' if that is lost",
+				"key_number", newest.Number)
+		}
+		return false, r.reportSecret(ctx, nil)
 	}
 	// A sibling that still has the old secret could not read the values of the new key.
 	fingerprint := r.newSecretCipher().GetFingerprint()

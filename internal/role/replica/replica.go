@@ -56,7 +56,9 @@ type replica struct {
 	keyring       *keyring.Keyring
 	// yieldedKeyNumber is the last reader key that this node has left to a sibling to publish.
 	yieldedKeyNumber uint32
-	slowCommits      slowCommitTimer
+	// hasUnrelatedSecret says that the party's newest reader key is under another secret, which this node's must not replace.
+	hasUnrelatedSecret atomic.Bool
+	slowCommits        slowCommitTimer
 
 	applied        atomic.Pointer[appliedState]
 	appliedChanged notify.Signal

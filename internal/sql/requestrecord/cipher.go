@@ -104,6 +104,12 @@ func (c Cipher) BuildKeyring(get catalog.Getter, successor Cipher) (name string,
 	return successor.getKeyringName(), newAEAD(successor.rootKey, keyringLabel).Seal(nil, nil, rootKeys, nil), err
 }
 
+// HasPredecessor reports whether the party has stored a result of BuildKeyring for c.
+func (c Cipher) HasPredecessor(get catalog.Getter) (bool, error) {
+	keyring, err := catalog.ReadPartyRecord(get, c.party, c.getKeyringName())
+	return keyring != nil, err
+}
+
 func (c Cipher) getKeyringName() string {
 	return fmt.Sprintf("request_keys/%.8x", deriveKey(c.rootKey, "keyring name"))
 }

@@ -20,6 +20,8 @@ import (
 type Secret interface {
 	EncryptValue(name string, value []byte) []byte
 	DecryptValue(get catalog.Getter, name string, encrypted []byte) ([]byte, error)
+	// HasPredecessor reports whether a rotation created the secret.
+	HasPredecessor(get catalog.Getter) (bool, error)
 }
 
 // Config connects a Keyring to its node.

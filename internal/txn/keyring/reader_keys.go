@@ -68,11 +68,29 @@ func (keyring *Keyring) GetNewestKey(ctx context.Context) (newest catalog.Newest
 	if newest, err = catalog.ReadNewestReaderKey(get, keyring.config.Party); err != nil || newest.Number == 0 {
 		return newest, false, err
 	}
-	_, err = keyring.readPrivateKey(get, func(table.ID, []byte) ([]byte, error) { return nil, nil }, newest.Number)
+	hasOwnSecret, err = keyring.isUnderOwnSecret(get, newest.Number)
+	return newest, hasOwnSecret, err
+}
+
+func (keyring *Keyring) isUnderOwnSecret(get catalog.Getter, number uint32) (bool, error) {
+	_, err := keyring.readPrivateKey(get, func(table.ID, []byte) ([]byte, error) { return nil, nil }, number)
 	if _, isUnreadable := errors.AsType[*UnreadableError](err); isUnreadable {
-		return newest, false, nil
+		return false, nil
 	}
-	return newest, err == nil, err
+	return err == nil, err
+}
+
+// HasNewSecret reports whether a rotation created this node's secret, and none of the keys up to newestNumber is under it.
+// Only such a secret may replace a key. Any other is a wrong or retired file: the right secret could never open what is written
+// for its key, and whoever has a retired one could.
+func (keyring *Keyring) HasNewSecret(ctx context.Context, newestNumber uint32) (bool, error) {
+	get := keyring.getSnapshot(ctx).GetData
+	for number := newestNumber; number > 0; number-- {
+		if isUsed, err := keyring.isUnderOwnSecret(get, number); isUsed || err != nil {
+			return false, err
+		}
+	}
+	return keyring.config.Secret.HasPredecessor(get)
 }
 
 // PublishKey commits a new key with the given number. It fails if another node of the party has done so first.
