@@ -5,12 +5,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
+	"github.com/vinterhall/vinterdb/internal/network/anchor"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/tool/governance"
 	"github.com/vinterhall/vinterdb/proof"
@@ -24,7 +27,10 @@ func TestUpgradedNodesKeepAndContinueARecoveryOfThePreviousRelease(t *testing.T)
 	waitForEpoch := func(epoch proof.Epoch, names ...string) {
 		for _, name := range names {
 			status := network.WaitForStatus(name, func(status httpapi.Status) bool { return status.Ready && status.Epoch == epoch })
-			require.Empty(t, status.Alarms, name)
+			// The replica nodes stop for a while before they get their party's branch.
+			for _, alarm := range status.Alarms {
+				require.True(t, strings.HasSuffix(name, "-replica1") && alarm.Kind == alarmstore.KindConflictingRecovery, "node=%s, alarm=%+v", name, alarm)
+			}
 		}
 	}
 	// startLog abandons one table. It returns the approved recovery, and ends the log node when stop is called.
@@ -65,29 +71,39 @@ func TestUpgradedNodesKeepAndContinueARecoveryOfThePreviousRelease(t *testing.T)
 		runProgram(t, newBinary, "anchor", proposalPath, "--config", member.ConfigFile, "--admin-key", network.GetKeyFile(member.Party))
 	}
 
-	// A node of this release needs its operator, and learns of the quorum once a verifier runs this release too.
+	// A node of this release stops for the quorum of the previous release, and needs its operator.
 	upgradeNodes(1, "party2-replica1")
 	proposalPath, stopLog := startLog(oldBinary, "first", func() { network.StopNodes("log1", "log2", "log3") })
 	runProgram(t, oldBinary, "proposal", "submit", proposalPath, "--config", network.GetNode(source).ConfigFile)
+	network.WaitForStatus("party2-replica1", func(status httpapi.Status) bool { return status.BranchState == string(anchor.Stopped) })
+	nodeLog, err := os.ReadFile(network.GetNode("party2-replica1").LogFile)
+	require.NoError(t, err)
+	require.Contains(t, string(nodeLog), "does not follow a recovery of an earlier release")
 	installAnchor(proposalPath, "party2-replica1")
+	waitForEpoch(2, "party2-replica1")
 	others := []string{source, "party2-verifier", "party1-replica1"}
 	waitForEpoch(2, others...)
 	replica, backupDirectory := network.GetNode("party1-replica1"), filepath.Join(directory, "backup")
 	runProgram(t, oldBinary, "backup", "--genesis", network.GenesisFile, "--url", replica.HTTPURL, "--token", replica.Token, backupDirectory)
 	upgradeNodes(2, others...)
-	waitForEpoch(2, "party2-replica1")
 
-	network.StopNodes(replica.Name)
-	require.NoError(t, os.RemoveAll(replica.DataDirectory))
-	require.NoError(t, startRelease(network, replica, newBinary))
-	waitForEpoch(2, replica.Name)
+	// Under the previous release's systemd units, a node has no file in the directory trust.
+	for _, hasTrustDirectory := range []bool{true, false} {
+		network.StopNodes(replica.Name)
+		require.NoError(t, os.RemoveAll(replica.DataDirectory))
+		if directory, keyName := filepath.Split(network.GetKeyFile(replica.Name)); !hasTrustDirectory {
+			require.NoError(t, os.Remove(filepath.Join(directory, "trust", keyName+".branch-record")))
+		}
+		require.NoError(t, startRelease(network, replica, newBinary))
+		network.WaitForStatus(replica.Name, func(status httpapi.Status) bool { return status.Ready && status.Epoch == 2 })
+	}
 
 	// The network still has the previous format version.
 	proposalPath, _ = startLog(newBinary, "second", stopLog)
 	installAnchor(proposalPath, source)
 	installAnchor(proposalPath, "party2-replica1")
 	waitForEpoch(3, append(others, "party2-replica1")...)
-	_, err := network.OpenDB("party2-replica1").Exec("CREATE TABLE abandoned (id INT PRIMARY KEY)")
+	_, err = network.OpenDB("party2-replica1").Exec("CREATE TABLE abandoned (id INT PRIMARY KEY)")
 	require.NoError(t, err)
 
 	// A backup from the first recovery's branch is restored after the second, and after the activation.

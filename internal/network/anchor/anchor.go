@@ -62,6 +62,20 @@ func (chain Chain) FindBranchChange() *proof.ConfigChange {
 	return nil
 }
 
+// findLastParty returns the party as the chain last had it, which is before its removal if there is one.
+func (chain Chain) findLastParty(genesis *proof.Genesis, id proof.PartyID) (_ proof.Party, err error) {
+	for index, change := range chain.Changes {
+		if removed := change.Action.RemoveParty; removed != nil && *removed == id {
+			if chain, err = buildChain(genesis, chain.Changes[:index], (*proof.Membership).Preview); err != nil {
+				return proof.Party{}, err
+			}
+			break
+		}
+	}
+	party, _ := chain.Membership.FindParty(id)
+	return party, nil
+}
+
 // isSuccessor reports whether candidate is a later membership of the branch of current.
 func isSuccessor(candidate, current *proof.Membership) bool {
 	return candidate.GetBranchID() == current.GetBranchID() && candidate.Sequence > current.Sequence

@@ -28,6 +28,10 @@ const (
 // maxClockError is how far a time from another machine may be in the future. A later one starts no trust period.
 const maxClockError = time.Hour
 
+// maxIssueTimeError only keeps Decision.IssuedAt from overflowing. If siblings refused the anchor of a fast clock for
+// a while, it would then replace the anchors that the operator had issued meanwhile.
+const maxIssueTimeError = 100 * 365 * 24 * time.Hour
+
 // Ledger is what the machine reads of a node's ledger.
 type Ledger interface {
 	Height() proof.Height
@@ -204,17 +208,26 @@ func (machine *Machine) CheckAnchor(anchor *Anchor, now proof.Timestamp) error {
 	if anchor.Party != machine.self.Party || current != nil && anchor.IssuedAt <= current.IssuedAt {
 		return ErrIrrelevant
 	}
-	party, _ := membership.FindParty(anchor.Party)
-	switch {
-	case anchor.IssuedAt > now.Add(maxClockError):
+	if anchor.IssuedAt > now.Add(maxIssueTimeError) {
 		return fmt.Errorf("the anchor has issued_at=%s, which is in the future", anchor.IssuedAt)
-	case anchor.AdminKey != party.AdminKey:
-		return fmt.Errorf("the anchor has admin_key=%s, expected %s", anchor.AdminKey, party.AdminKey)
-	case machine.hasImposedKey(party.Name) && (current == nil || current.AdminKey != anchor.AdminKey):
-		return fmt.Errorf("a quorum imposed an administration key on party %s, so the first anchor with admin_key=%s must be installed on each node", party.Name, anchor.AdminKey)
 	}
 	if err := anchor.Verify(machine.genesis); err != nil {
 		return err
+	}
+	// The node copies no batch of another branch, so only the anchor can show it a key replacement that it missed.
+	authority := machine.chain
+	party, err := authority.findLastParty(machine.genesis, anchor.Party)
+	if err != nil {
+		return err
+	}
+	if successor, found := anchor.membership.FindParty(anchor.Party); found && anchor.AdminKey != party.AdminKey && anchor.membership.HasQuorumHash(membership.GetQuorumHash()) {
+		authority, party = anchor.GetChain(), successor
+	}
+	switch {
+	case anchor.AdminKey != party.AdminKey:
+		return fmt.Errorf("the anchor has admin_key=%s, expected %s", anchor.AdminKey, party.AdminKey)
+	case machine.hasImposedKey(authority, party.Name) && (current == nil || current.AdminKey != anchor.AdminKey):
+		return fmt.Errorf("a quorum imposed an administration key on party %s, so the first anchor with admin_key=%s must be installed on each node", party.Name, anchor.AdminKey)
 	}
 	if member, _ := anchor.membership.FindNode(machine.self.ID); member.Party != anchor.Party && anchor.membership.GetBranchID() != membership.GetBranchID() {
 		return fmt.Errorf("the anchor's branch lacks node=%s; add the node again", machine.self.Name)
@@ -222,9 +235,9 @@ func (machine *Machine) CheckAnchor(anchor *Anchor, now proof.Timestamp) error {
 	return nil
 }
 
-func (machine *Machine) hasImposedKey(partyName string) bool {
+func (machine *Machine) hasImposedKey(chain Chain, partyName string) bool {
 	var changes proof.KeyChanges
-	for _, change := range machine.chain.Changes {
+	for _, change := range chain.Changes {
 		changes = append(changes, *change)
 	}
 	return slices.Contains(machine.trust.ListPartiesWithImposedKeys(changes), partyName)

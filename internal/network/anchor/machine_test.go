@@ -3,6 +3,7 @@ package anchor_test
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -247,8 +248,8 @@ func TestBranchWithoutTheCurrentQuorumStopsNoNode(t *testing.T) {
 func TestOnlyThePartysOwnKeyMovesANode(t *testing.T) {
 	parent := newLedger(t)
 	branch, next := parent.startBranch(100), anchor.Decision{IssuedAt: start + 1}
-	setAdminKey := func(party proof.PartyID) *testLedger {
-		return parent.apply(start, proof.ConfigAction{SetAdminKey: &proof.PartyAdminKey{Party: party, AdminKey: proof.GetPublicKey(prooftest.DeriveKey("successor"))}})
+	setAdminKey := func(ledger *testLedger, party proof.PartyID) *testLedger {
+		return ledger.apply(start, proof.ConfigAction{SetAdminKey: &proof.PartyAdminKey{Party: party, AdminKey: proof.GetPublicKey(prooftest.DeriveKey("successor"))}})
 	}
 	altered := branch.signAnchor("party1", next)
 	altered.Height--
@@ -258,15 +259,20 @@ func TestOnlyThePartysOwnKeyMovesANode(t *testing.T) {
 		received      *anchor.Anchor
 		expectedError string
 	}{
-		"own key":            {parent, branch.signAnchor("party1", next), ""},
-		"approved successor": {setAdminKey(1), branch.signAnchor("successor", next), ""},
-		"retired key":        {setAdminKey(1), branch.signAnchor("party1", next), "expected"},
-		"other party's key":  {parent, branch.signAnchor("party2", next), "expected"},
-		"other party":        {parent, branch.signAnchor("party2", anchor.Decision{Party: 2, IssuedAt: start + 1}), "does not concern"},
-		"not newer":          {parent, branch.signAnchor("party1", anchor.Decision{IssuedAt: start}), "does not concern"},
-		"postdated":          {parent, branch.signAnchor("party1", anchor.Decision{IssuedAt: late}), "future"},
-		"altered":            {parent, altered, "signature"},
-		"without the node":   {parent, withoutNode.signAnchor("party1", next), "lacks node"},
+		"own key":                        {parent, branch.signAnchor("party1", next), ""},
+		"approved successor":             {setAdminKey(parent, 1), branch.signAnchor("successor", next), ""},
+		"missed successor":               {parent, setAdminKey(branch, 1).signAnchor("successor", next), ""},
+		"successor on a competing chain": {setAdminKey(parent, 2), setAdminKey(branch, 1).signAnchor("successor", next), "expected"},
+		"other party's successor":        {parent, setAdminKey(branch, 2).signAnchor("successor", next), "expected"},
+		"retired key":                    {setAdminKey(parent, 1), branch.signAnchor("party1", next), "expected"},
+		"other party's key":              {parent, branch.signAnchor("party2", next), "expected"},
+		"other party":                    {parent, branch.signAnchor("party2", anchor.Decision{Party: 2, IssuedAt: start + 1}), "does not concern"},
+		"not newer":                      {parent, branch.signAnchor("party1", anchor.Decision{IssuedAt: start}), "does not concern"},
+		"fast clock":                     {parent, branch.signAnchor("party1", anchor.Decision{IssuedAt: late}), ""},
+		"highest time":                   {parent, branch.signAnchor("party1", anchor.Decision{IssuedAt: math.MaxInt64}), "future"},
+		"abandoned removal":              {parent.apply(start, proof.ConfigAction{RemoveParty: new(proof.PartyID(1))}), branch.signAnchor("party1", next), ""},
+		"altered":                        {parent, altered, "signature"},
+		"without the node":               {parent, withoutNode.signAnchor("party1", next), "lacks node"},
 	} {
 		machine := startMachine(test.ledger, parent.signAnchor("party1", anchor.Decision{IssuedAt: start}), anchor.Record{}, start)
 		if err := machine.CheckAnchor(test.received, start); test.expectedError != "" {
@@ -279,11 +285,13 @@ func TestOnlyThePartysOwnKeyMovesANode(t *testing.T) {
 	}
 
 	// The first two parties are the quorum, so party3 has not approved its new key.
-	imposed := setAdminKey(3)
-	machine := anchor.NewMachine(anchor.Config{
-		Genesis: genesis, Self: genesis.Parties[2].Nodes[0], Knowledge: anchor.Knowledge{Chain: anchor.GetChain(imposed.history)}, Ledger: imposed,
-	}, start)
-	require.ErrorContains(t, machine.CheckAnchor(branch.signAnchor("successor", anchor.Decision{Party: 3, IssuedAt: start}), start), "imposed")
+	imposed := setAdminKey(parent, 3)
+	for known, chosen := range map[*testLedger]*testLedger{imposed: branch, parent: setAdminKey(branch, 3)} {
+		machine := anchor.NewMachine(anchor.Config{
+			Genesis: genesis, Self: genesis.Parties[2].Nodes[0], Knowledge: anchor.Knowledge{Chain: anchor.GetChain(known.history)}, Ledger: known,
+		}, start)
+		require.ErrorContains(t, machine.CheckAnchor(chosen.signAnchor("successor", anchor.Decision{Party: 3, IssuedAt: start}), start), "imposed")
+	}
 }
 
 func TestAnchorOfTheSameLedgerNeedsNoRestart(t *testing.T) {

@@ -39,7 +39,7 @@ func (machine *Machine) AcceptStatement(statement *proof.StatementProof) (isNew 
 		return true, nil
 	}
 	conflicts := machine.listConflicts()
-	if machine.isDecided(branchID) || slices.ContainsFunc(conflicts, func(known Conflict) bool { return known.BranchID == branchID }) {
+	if machine.IsDecided(branchID) || slices.ContainsFunc(conflicts, func(known Conflict) bool { return known.BranchID == branchID }) {
 		return false, nil
 	}
 	conflict, err := machine.newConflict(branchID, statement.KeyChanges)
@@ -102,13 +102,14 @@ func (conflict Conflict) HasAuthorityOver(current *proof.Membership) bool {
 	return 2*approvalCount > len(current.Parties) || slices.Contains(conflict.QuorumHashes, current.GetQuorumHash())
 }
 
-func (machine *Machine) isDecided(branchID proof.Hash) bool {
+// IsDecided reports whether the node's branch descends from branchID, or its anchor abandons that.
+func (machine *Machine) IsDecided(branchID proof.Hash) bool {
 	return machine.chain.Membership.DescendsFrom(branchID) || machine.anchor != nil && slices.Contains(machine.anchor.Abandoned, branchID)
 }
 
 func (machine *Machine) listConflicts() []Conflict {
 	return slices.DeleteFunc(slices.Clone(machine.record.Conflicts), func(conflict Conflict) bool {
-		return machine.isDecided(conflict.BranchID) || !conflict.HasAuthorityOver(machine.chain.Membership)
+		return machine.IsDecided(conflict.BranchID) || !conflict.HasAuthorityOver(machine.chain.Membership)
 	})
 }
 

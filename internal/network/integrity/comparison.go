@@ -252,7 +252,7 @@ func (comparer *Comparer) listKnownNoticeHashes() (hashes []proof.Hash) {
 func (session *comparison) encodeNotices() (buffer []byte) {
 	noticeCount := 0
 	for _, notice := range session.listNotices() {
-		isWithheld := notice[0] == noticeEvidence && !session.isPeerApproved || notice[0] == noticeAnchor && session.peerParty != session.runtime.Self.Party
+		isWithheld := notice[0] == noticeEvidence && !session.isPeerApproved || isSiblingNotice(notice[0]) && session.peerParty != session.runtime.Self.Party
 		if isWithheld || slices.Contains(session.peerNoticeHashes, sha256.Sum256(notice)) {
 			continue
 		}
@@ -275,7 +275,7 @@ func (session *comparison) acceptNotices(reader *canon.Reader) error {
 		if !session.detector.allowNotice(noticeSource{session.peer.Party, true}, notice) {
 			return fmt.Errorf("the notices of party=%d exceed %d bytes per second", session.peer.Party, noticeBytesPerSecond)
 		}
-		err := session.detector.acceptNotice(notice[0], notice[1:])
+		err := session.detector.acceptNotice(session.peerParty, notice[0], notice[1:])
 		if isFirst := session.recordNoticeResult(sha256.Sum256(notice), err == nil); isFirst && err != nil {
 			session.runtime.Logger.Warn("refused a notice", "peer", session.peer.Name, "error", err)
 		}

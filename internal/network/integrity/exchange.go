@@ -16,10 +16,11 @@ import (
 // A notice is one of these bytes and then JSON.
 const (
 	noticeEvidence byte = 1 // a proof.Evidence
-	// The previous release offers its fork recoveries in these two kinds. They move no node of this one.
+	// The previous release offers its fork recoveries in these two kinds. The first repeats a part of the second.
 	noticeRecovery, noticeAuthorizedRecovery byte = 2, 3
 	noticeStatement                          byte = 4 // a proof.StatementProof of a later branch than the first
 	noticeAnchor                             byte = 5 // an anchor.Anchor, for the nodes of its party only
+	noticeLegacyBranch                       byte = 6 // an anchor.LegacyBranch, likewise
 
 	maxNoticesPerReport = 4
 	maxDocumentBytes    = 16 << 20
@@ -27,6 +28,9 @@ const (
 	noticeBytesPerSecond = 256 << 10
 	noticeOverheadBytes  = 32 << 10
 )
+
+// isSiblingNotice reports whether notices of kind pass only between the nodes of one party.
+func isSiblingNotice(kind byte) bool { return kind == noticeAnchor || kind == noticeLegacyBranch }
 
 // Report is what a party node tells a peer about its view of the log.
 type Report struct {
@@ -90,7 +94,7 @@ func (reporter *Reporter) BuildReport() Report {
 	notices = notices[:min(len(notices), maxNoticesPerReport)]
 	reporter.sentNoticeCount += len(notices)
 	reporter.sentCheckpoint = reporter.detector.store.NewestCheckpoint()
-	return Report{reporter.sentCheckpoint, slices.DeleteFunc(slices.Clone(notices), func(notice []byte) bool { return notice[0] == noticeAnchor && !reporter.isSibling })}
+	return Report{reporter.sentCheckpoint, slices.DeleteFunc(slices.Clone(notices), func(notice []byte) bool { return isSiblingNotice(notice[0]) && !reporter.isSibling })}
 }
 
 // addNotice requires detector.mutex.
@@ -109,7 +113,7 @@ func (detector *ForkDetector) AcceptReport(peer proof.Node, report Report) (isAh
 		if !detector.allowNotice(noticeSource{party: peer.Party}, notice) {
 			continue
 		}
-		if err := detector.acceptNotice(notice[0], notice[1:]); err != nil {
+		if err := detector.acceptNotice(peer.Party, notice[0], notice[1:]); err != nil {
 			detector.runtime.Logger.Warn("refused a notice", "peer", peer.Name, "error", err)
 		}
 	}
@@ -146,7 +150,10 @@ func (detector *ForkDetector) CheckCheckpoint(checkpoint *proof.Checkpoint) (isA
 	return checkpoint.Height > 0 && errors.Is(err, ledger.ErrNotFound), errors.Is(err, proof.ErrInvalid)
 }
 
-func (detector *ForkDetector) acceptNotice(kind byte, content []byte) error {
+func (detector *ForkDetector) acceptNotice(sender proof.PartyID, kind byte, content []byte) error {
+	if isSiblingNotice(kind) && sender != detector.runtime.Self.Party {
+		return fmt.Errorf("a notice of kind=%d is from party=%d, expected %d", kind, sender, detector.runtime.Self.Party)
+	}
 	switch kind {
 	case noticeEvidence:
 		evidence, err := proof.ParseDocument[proof.Evidence](content)
@@ -154,8 +161,12 @@ func (detector *ForkDetector) acceptNotice(kind byte, content []byte) error {
 			_, err = detector.AcceptEvidence(evidence)
 		}
 		return err
-	case noticeRecovery, noticeAuthorizedRecovery:
+	case noticeRecovery:
 		return nil
+	case noticeAuthorizedRecovery:
+		return detector.Follower.acceptLegacyRecovery(content)
+	case noticeLegacyBranch:
+		return detector.Follower.acceptLegacyBranch(content)
 	case noticeStatement:
 		statement, err := proof.ParseDocument[proof.StatementProof](content)
 		if err != nil {

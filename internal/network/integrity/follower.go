@@ -1,6 +1,7 @@
 package integrity
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -44,6 +45,8 @@ type Follower struct {
 	isStoreRequired    bool
 	hasReportedFailure bool
 	stoppedAt          time.Time
+	// reportedRecovery is the ID of the last branch of which observeLegacyRecovery has warned.
+	reportedRecovery proof.Hash
 }
 
 // followerView is a result of the machine, which readers get without the mutex.
@@ -90,9 +93,20 @@ func (follower *Follower) start() error {
 	}
 	follower.publishView()
 	if statement := machine.GetRecord().Statement; statement != nil {
-		return follower.offerDocument(noticeStatement, statement)
+		if err := follower.offerStatement(statement); err != nil {
+			return err
+		}
 	}
+	follower.loadLegacyRecovery()
 	return nil
+}
+
+// offerStatement requires the mutex.
+func (follower *Follower) offerStatement(statement *proof.StatementProof) (err error) {
+	if branch := follower.machine.GetLegacyBranch(); branch != nil && branch.Statement == statement {
+		err = follower.offerDocument(noticeLegacyBranch, branch)
+	}
+	return errors.Join(err, follower.offerDocument(noticeStatement, statement))
 }
 
 func (follower *Follower) offerDocument(kind byte, document any) error {
@@ -221,7 +235,8 @@ func (follower *Follower) Run(ctx context.Context, isCurrent func() bool) error 
 		case <-changed:
 		case <-time.After(observationInterval):
 		case <-ctx.Done():
-			return ctx.Err()
+			// `vinterdb anchor` takes the newest membership of a stopped node from its record.
+			return cmp.Or(follower.observeLedger(false), ctx.Err())
 		}
 	}
 }
@@ -284,7 +299,7 @@ func (follower *Follower) acceptStatement(statement *proof.StatementProof) error
 	follower.isStoreRequired = true
 	follower.publishView()
 	follower.storeRecord()
-	return follower.offerDocument(noticeStatement, statement)
+	return follower.offerStatement(statement)
 }
 
 // RecordQuorumStatement takes a verified statement of this node's ledger, or nil. The first one of a branch tells the

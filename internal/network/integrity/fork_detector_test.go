@@ -94,15 +94,17 @@ func FuzzAcceptReport(f *testing.F) {
 	forged := *detector.store.Checkpoint()
 	forged.Root[0] ^= 1
 	f.Add(Report{Checkpoint: detector.store.Checkpoint()}.Append(nil))
+	f.Add(Report{notices: [][]byte{append([]byte{noticeLegacyBranch}, `{"changes":[null],"statement":{}}`...)}}.Append(nil))
 	f.Add(Report{&forged, [][]byte{
 		append([]byte{noticeEvidence}, `{"type":"evidence","version":1,"fork":{}}`...),
 		append([]byte{noticeStatement}, `{"epoch":2,"key_changes":[{"epoch":1,"sequence":1,"action":{"change_branch":{"surviving_height":1}}}]}`...),
 		append([]byte{noticeAnchor}, `{"type":"anchor","version":1,"party":1,"issued_at":1}`...),
+		append([]byte{noticeAuthorizedRecovery}, `{"chain":[],"statement":{"epoch":2}}`...),
 	}}.Append(nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		reader := canon.NewReader(payload)
 		if report := ReadReport(&reader); reader.Finish() == nil {
-			detector.AcceptReport(proof.Node{}, report)
+			detector.AcceptReport(detector.runtime.Self, report)
 		}
 		require.Empty(t, detector.runtime.Alarms.List())
 		require.False(t, detector.IsForked() || detector.Follower.GetState() != anchor.Following)

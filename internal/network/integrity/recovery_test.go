@@ -4,13 +4,16 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/anchor"
 	"github.com/vinterhall/vinterdb/internal/network/node"
@@ -112,12 +115,42 @@ func TestOnlySiblingsReceiveAnAnchorAndOtherPartiesStopForItsStatement(t *testin
 	require.EqualValues(t, 5, other.store.Height())
 }
 
-func TestRecoveryOfThePreviousReleaseMovesNoNode(t *testing.T) {
+func TestAnchorFromAnotherPartyIsRefused(t *testing.T) {
 	detector := newTestForkDetector(t, "one", 3)
-	chain, err := json.Marshal(signRecovery(t, detector, 100).Changes)
+	content, err := json.Marshal(signRecovery(t, detector, 100))
 	require.NoError(t, err)
-	require.NoError(t, detector.acceptNotice(noticeRecovery, chain))
-	require.Equal(t, anchor.Following, detector.Follower.GetState())
+	require.ErrorContains(t, detector.acceptNotice(2, noticeAnchor, content), "party=2")
+	require.NoError(t, detector.Follower.CheckRestart())
+	require.NoError(t, detector.acceptNotice(1, noticeAnchor, content))
+	require.ErrorIs(t, detector.Follower.CheckRestart(), node.ErrRestart)
+}
+
+func TestRecoveryOfThePreviousReleaseMovesNoNode(t *testing.T) {
+	recovered := newTestForkDetector(t, "one", 3)
+	installed := signRecovery(t, recovered, 100)
+	recovered = followRecovery(t, recovered, installed)
+	countersignLedger(t, recovered)
+	chain := proof.KeyChanges{*installed.Changes[0]}
+	for name, test := range map[string]struct {
+		format        durable.Format
+		document      any
+		expectedState anchor.State
+	}{
+		"version 1":     {legacyChainFormat, chain, anchor.Following},
+		"approved":      {legacyRecoveryFormat, legacyRecovery{Chain: chain}, anchor.Following},
+		"countersigned": {legacyRecoveryFormat, legacyRecovery{chain, recovered.Follower.machine.GetRecord().Statement}, anchor.Stopped},
+	} {
+		var output strings.Builder
+		detector := newTestForkDetector(t, "one", 5)
+		detector.runtime.Logger = slog.New(slog.NewTextHandler(&output, nil))
+		content, err := json.Marshal(test.document)
+		require.NoError(t, err)
+		require.NoError(t, test.format.WriteFile(detector.runtime.FS, detector.runtime.GetDataPath(legacyRecoveryFileName), content))
+		detector = restartDetector(t, detector)
+		require.Equal(t, test.expectedState, detector.Follower.GetState(), name)
+		require.EqualValues(t, 5, detector.store.Height(), name)
+		require.Contains(t, output.String(), "vinterdb anchor", name)
+	}
 }
 
 func TestSiblingAcceptsAnAnchorThatItCannotStoreBesideItsKey(t *testing.T) {
@@ -128,5 +161,14 @@ func TestSiblingAcceptsAnAnchorThatItCannotStoreBesideItsKey(t *testing.T) {
 	sendNotices(followRecovery(t, anchored, signRecovery(t, anchored, 100)), sibling)
 	require.ErrorIs(t, sibling.Follower.CheckRestart(), node.ErrRestart)
 	_, err := sibling.runtime.FS.Stat("/data/anchor")
+	require.NoError(t, err)
+}
+
+func TestAnchorIsInstalledDespiteAReadOnlyKeyDirectory(t *testing.T) {
+	detector := newTestForkDetector(t, "one", 3)
+	directory := filepath.Dir(detector.runtime.Config.KeyFile)
+	require.NoError(t, os.Symlink(filepath.Join(directory, "missing", "trust"), filepath.Join(directory, "trust")))
+	require.NoError(t, detector.runtime.Config.InstallAnchor(signRecovery(t, detector, 100)))
+	_, err := detector.runtime.FS.Stat("/data/anchor")
 	require.NoError(t, err)
 }

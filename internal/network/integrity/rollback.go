@@ -55,7 +55,7 @@ func (detector *ForkDetector) abandonBranch(ctx context.Context, target anchor.P
 	if err := detector.saveBranch(ctx, max(commonHeight, detector.store.PrunedHeight())+1, objectRetryCount); err != nil {
 		return err
 	}
-	if err := detector.reportAbandonedNodeChanges(commonHeight); err != nil {
+	if err := detector.reportAbandonedKeyChanges(commonHeight); err != nil {
 		return err
 	}
 	if !isExact {
@@ -70,15 +70,16 @@ func (detector *ForkDetector) abandonBranch(ctx context.Context, target anchor.P
 	return detector.store.Rewind(commonHeight)
 }
 
-// reportAbandonedNodeChanges raises an alarm if this party changed its nodes above commonHeight, because
-// the keys that it retired there become valid again.
-func (detector *ForkDetector) reportAbandonedNodeChanges(commonHeight proof.Height) error {
+// reportAbandonedKeyChanges raises an alarm if this party's nodes or administration key changed above commonHeight, because
+// the keys that were retired there become valid again.
+func (detector *ForkDetector) reportAbandonedKeyChanges(commonHeight proof.Height) error {
 	for _, applied := range detector.store.Membership().Changes() {
-		if own := applied.Change.Action.SetPartyNodes; own != nil && own.Party == detector.runtime.Self.Party && applied.Height > commonHeight {
+		nodes, adminKey, party := applied.Change.Action.SetPartyNodes, applied.Change.Action.SetAdminKey, detector.runtime.Self.Party
+		if applied.Height > commonHeight && (nodes != nil && nodes.Party == party || adminKey != nil && adminKey.Party == party) {
 			return detector.runtime.Alarms.Raise(alarmstore.Alarm{
 				Kind: alarmstore.KindAbandonedKeyChange, Subject: "change " + applied.Change.ProposalHash().String(), Height: applied.Height,
-				Message: fmt.Sprintf("A recovery abandoned the changes that party %s made to its nodes from height %d on, so the keys that they retired "+
-					"are valid again. Repeat each `vinterdb key rotate`, `revoke` and `add` that `vinterdb proposal history` lacks.",
+				Message: fmt.Sprintf("A recovery abandoned the changes of the keys of party %s from height %d on, so the keys that they retired "+
+					"are valid again. Repeat each `vinterdb key rotate`, `revoke`, `add` and `set-admin-key` proposal that `vinterdb proposal history` lacks.",
 					detector.runtime.PartyName, applied.Height),
 			}, nil)
 		}

@@ -67,12 +67,20 @@ func (config *Config) writeTrustFiles(name string, content []byte) error {
 }
 
 // InstallAnchor writes the copy beside the key file. The node makes the other one, because it owns its data directory.
+// If the key file is on a read-only mount, it writes that other copy instead.
 func (config *Config) InstallAnchor(installed *anchor.Anchor) error {
 	content, err := json.Marshal(installed)
 	if err != nil {
 		return err
 	}
-	return config.getTrustFileBesideKey(anchorFileName).write(content)
+	var failures []error
+	for _, file := range config.listTrustFiles(anchorFileName) {
+		if err = file.write(content); err == nil {
+			return nil
+		}
+		failures = append(failures, err)
+	}
+	return errors.Join(failures...)
 }
 
 // SaveAnchor durably replaces each copy that is not newer than saved.

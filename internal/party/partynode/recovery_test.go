@@ -34,7 +34,7 @@ func TestNodeIsStaleBetweenAcceptingAnAnchorAndItsRestart(t *testing.T) {
 
 	partyNode := replica.current.Load()
 	require.False(t, partyNode.IsDisputed())
-	partyNode.ForkDetector.AcceptReport(proof.Node{}, integrity.ReadReport(new(canon.NewReader(report))))
+	partyNode.ForkDetector.AcceptReport(replica.Self, integrity.ReadReport(new(canon.NewReader(report))))
 	assert.False(t, partyNode.GetStatus().Ready)
 	assert.True(t, partyNode.IsDisputed())
 }
