@@ -37,4 +37,6 @@ The envelope and types were checked against the documentation of Debezium's MySQ
 
 Redacting only statements on confidential tables would miss a literal in a failed statement, or one that is compared with a user variable. So no entry has any literal, and none has an error message, which can quote a value.
 
-Delaying the answer to a wrong password stops no guesser with parallel connections, and locking the account lets anyone lock it. The throttle refuses by user name and host, and successes do not refill it.
+Delaying the answer to a wrong password stops no guesser with parallel connections, and locking the account lets anyone lock it. The throttle counts by user name and host, and successes do not refill it.
+Its first version refused all logins between attempts, 6 s apart. A process that kept retrying an old password then took every attempt, and locked out its successor on the same host or behind the same proxy.
+Logins now queue before their password is checked, so parallel connections still gain nothing. The price is 4 guesses a second in place of one in 6 s, so that 20 such connections fit in the queue's timeout.

@@ -157,7 +157,7 @@ func (server *Server) serveConnection(ctx context.Context, dispatcher *dispatch.
 			Dispatcher: dispatcher, InputMemory: &server.inputMemory,
 			OpenSession: func(conn *wire.Conn, login *wire.Login) (wire.Session, error) {
 				defer handshake.endHandshake()
-				session, err := server.engine.OpenSession(conn, id, login)
+				session, err := server.engine.OpenSession(ctx, conn, id, login, handshake.endHandshake)
 				conn.SessionMemory = cpucache.NewRegion(session)
 				return session, err
 			},

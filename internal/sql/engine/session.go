@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
@@ -65,9 +66,9 @@ func newSession(engine *Engine, conn *wire.Conn, user *account.Account) *Session
 	return session
 }
 
-// OpenSession authenticates a client.
-func (engine *Engine) OpenSession(conn *wire.Conn, id uint32, login *wire.Login) (*Session, error) {
-	user, err := engine.authenticate(login, conn.RemoteAddr().String())
+// OpenSession authenticates a client. After wrong passwords it calls beforeWait, and waits for up to loginQueueTimeout or until ctx ends.
+func (engine *Engine) OpenSession(ctx context.Context, conn *wire.Conn, id uint32, login *wire.Login, beforeWait func()) (*Session, error) {
+	user, err := engine.authenticate(ctx, login, conn.RemoteAddr().String(), beforeWait)
 	if err != nil {
 		return nil, err
 	}

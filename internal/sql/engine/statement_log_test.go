@@ -3,8 +3,8 @@ package engine_test
 import (
 	"bytes"
 	"database/sql"
+	"fmt"
 	"log/slog"
-	"regexp"
 	"sync"
 	"testing"
 	"time"
@@ -84,18 +84,24 @@ func TestSlowQueryLogHasOnlySlowStatements(t *testing.T) {
 }
 
 func TestWrongPasswordsAreThrottledForOneUser(t *testing.T) {
-	origin, db, log := startLoggingNode(t, engine.LogConfig{})
+	origin, db, _ := startLoggingNode(t, engine.LogConfig{})
 	sqltest.ExecuteAll(t, db, "CREATE USER clerk IDENTIFIED BY 'secret'", "GRANT SELECT ON stock TO clerk")
-	for _, name := range []string{"clerk", "missing"} {
-		guesser, attemptCount := openAccount(t, origin, name, "guess"), 0
-		require.Eventually(t, func() bool {
-			attemptCount++
-			return regexp.MustCompile(`too many failed logins from this host; retry in \ds`).MatchString(guesser.Ping().Error())
-		}, waitTimeout, time.Millisecond)
-		require.Greater(t, attemptCount, engine.MaxFailedLogins)
+	for _, name := range []string{"missing", "clerk"} {
+		start := time.Now()
+		for attempt := range 12 {
+			requireCode(t, openAccount(t, origin, fmt.Sprint(name, "+as_of=", attempt), "guess"), sqlerror.CodeAccessDenied, "SELECT 1")
+		}
+		require.GreaterOrEqual(t, time.Since(start), 500*time.Millisecond)
 	}
-	require.Regexp(t, `user=clerk client=\S+ is_throttled=true`, log.String())
-	require.NoError(t, openSession(origin, "").Ping())
+	require.NoError(t, openAccount(t, origin, "clerk", "secret").Ping())
+}
+
+func TestAsOfSuffixFollowsAUserNameThatContainsIt(t *testing.T) {
+	_, origin, db := startNode(t, nil)
+	sqltest.ExecuteAll(t, db, "CREATE USER 'clerk+as_of=1' IDENTIFIED BY 'secret'", "GRANT SELECT ON stock TO 'clerk+as_of=1'")
+	height := queryValue[string](t, db, "SELECT LEDGER_HEIGHT()")
+	require.True(t, queryValue[bool](t, openAccount(t, origin, "clerk+as_of=1", "secret"), "SELECT @@ledger_as_of IS NULL"))
+	require.Equal(t, height, queryValue[string](t, openAccount(t, origin, "clerk+as_of=1+as_of="+height, "secret"), "SELECT @@ledger_as_of"))
 }
 
 func TestExplainAnalyzeCountsRowsAndLoops(t *testing.T) {
