@@ -9,7 +9,7 @@ import (
 // escapeSyntax has the replacements for the start and the end of each kind of ODBC escape sequence, such as {d '2027-01-08'}.
 // Drivers leave those to the server.
 var escapeSyntax = map[string][2]string{
-	"fn": {" ", " "}, "oj": {" ", " "}, "escape": {" ESCAPE", " "}, "d": {" DATE(", ")"}, "t": {" TIME(", ")"}, "ts": {" TIMESTAMP(", ")"},
+	"fn": {" (", ") "}, "oj": {" (", ") "}, "escape": {" ESCAPE ", " "}, "d": {" DATE(", ")"}, "t": {" TIME(", ")"}, "ts": {" TIMESTAMP(", ")"},
 }
 
 // escapeEditor collects the edits for the escape sequences of one statement.
@@ -21,6 +21,9 @@ type escapeEditor struct {
 
 func (editor *escapeEditor) visitToken(beforePrevious, previous, current token) error {
 	const unitPrefix = "SQL_TSI_"
+	if beforePrevious.text == "{" && current.offset == previous.getEnd()+1 {
+		editor.edits[len(editor.edits)-1].end++ // The space after the keyword would be part of a result column's name.
+	}
 	switch last := len(editor.endings) - 1; {
 	case previous.text == "{":
 		syntax, isKnown := escapeSyntax[strings.ToLower(current.text)]
