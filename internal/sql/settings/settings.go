@@ -187,6 +187,10 @@ func (settings *Settings) applyVariable(name string, value table.Value) (_ table
 		settings.MaxRecursionDepth = max(count, 1)
 	case variable.DefaultDatabasePolicy:
 		_, err = parse.ParseDatabasePolicy(text)
+	case variable.DefaultStorageEngine:
+		if parse.IsMemoryEngine(text) {
+			err = parse.ErrMemoryEngine
+		}
 	case variable.SQLMode:
 		return settings.applySQLMode(text)
 	case variable.TimeZone:

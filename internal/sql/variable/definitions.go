@@ -37,6 +37,7 @@ const (
 	HistoricalImport       = "ledger_historical_import"
 	PublishConditions      = "ledger_publish_conditions"
 	QuoteShowCreate        = "sql_quote_show_create"
+	DefaultStorageEngine   = "default_storage_engine"
 	ReserveAutoIncrement   = "ledger_reserve_auto_increment"
 	SelectLimit            = "sql_select_limit"
 	SQLMode                = "sql_mode"
@@ -72,7 +73,8 @@ var definitions = map[access][]Definition{
 		newNumber("information_schema_stats_expiry", 86400), newNumber("innodb_lock_wait_timeout", 50), newNumber("interactive_timeout", 28800),
 		newNumber("join_buffer_size", 256<<10), newNumber("lock_wait_timeout", 31536000), newNumber("max_heap_table_size", 16<<20),
 		newNumber("sort_buffer_size", 256<<10), newNumber("tmp_table_size", 16<<20),
-		newText("default_storage_engine", "InnoDB"), newText("optimizer_switch", ""), newText("session_track_system_variables", ""),
+		newText(DefaultStorageEngine, "InnoDB"), newText("default_tmp_storage_engine", "InnoDB"),
+		newText("optimizer_switch", ""), newText("session_track_system_variables", ""),
 	},
 	accessFixed: {
 		newFlag("explicit_defaults_for_timestamp", true), newFlag("profiling", false), newFlag("sql_auto_is_null", false),
@@ -83,7 +85,7 @@ var definitions = map[access][]Definition{
 		newText("character_set_database", defaultCharacterSet), newText("character_set_filesystem", "binary"),
 		newText("character_set_server", defaultCharacterSet), newText(CollationDatabase, defaultCollation),
 		newText("collation_server", defaultCollation), newText("default_collation_for_utf8mb4", defaultCollation),
-		newText("default_tmp_storage_engine", "InnoDB"), newText("lc_messages", "en_US"), newText("lc_time_names", "en_US"),
+		newText("lc_messages", "en_US"), newText("lc_time_names", "en_US"),
 	},
 	accessReadOnly: {
 		newText("version", ServerVersion), newText("version_comment", "VinterDB"), newText("version_compile_os", runtime.GOOS),
