@@ -102,6 +102,14 @@ func (n *network) listHistoricalQueries() []string {
 	}
 }
 
+// openPastState returns one connection whose ledger_as_of is the height of n.early.
+func (n *network) openPastState(name string) *sql.DB {
+	db := n.OpenDB(name)
+	db.SetMaxOpenConns(1)
+	n.executeStatement(db, fmt.Sprint("SET ledger_as_of = ", n.early.Height))
+	return db
+}
+
 // requireWholeHistory compares every kind of read at a replica node of party1 with completeNode.
 func (n *network) requireWholeHistory(name string) {
 	db, complete := n.OpenDB(name), n.OpenDB(completeNode)
@@ -111,6 +119,8 @@ func (n *network) requireWholeHistory(name string) {
 	for _, query := range append(n.listHistoricalQueries(), "SELECT LEDGER_DIGEST("+height+")", "SELECT SUM(id * price) FROM prices WHERE price > 0") {
 		require.Equal(n.t, n.queryText(complete, query), n.queryText(db, query), query)
 	}
+	const report = "SELECT CONCAT(COUNT(*), ' ', SUM(id * price), ' ', LEDGER_HEIGHT()) FROM prices"
+	require.Equal(n.t, n.queryText(n.openPastState(completeNode), report), n.queryText(n.openPastState(name), report))
 	trust, err := proof.NewTrust(n.Genesis)
 	require.NoError(n.t, err)
 	for _, query := range []string{fmt.Sprintf("SELECT LEDGER_RECEIPT(%d)", n.early.Position), fmt.Sprintf("SELECT LEDGER_OUTCOME('%s')", n.early.TransactionHash)} {
