@@ -64,6 +64,8 @@ type statementState struct {
 	isTruncated bool
 	// coversWholeText says that an error applies to every statement of the text, because they do not run one by one.
 	coversWholeText bool
+	// usesTemporaryValues says that the statement's plan can read a temporary table, or a variable or parameter that came from one.
+	usesTemporaryValues bool
 	// loggedPlan is nil unless the engine logs statements.
 	loggedPlan *statementPlan
 	// namedText is the text of the named statement of a PREPARE or EXECUTE that has ended.

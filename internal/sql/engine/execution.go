@@ -32,6 +32,8 @@ type execution struct {
 	write       dml.Execution
 	// temporaryTarget is nil unless the statement writes temporary tables.
 	temporaryTarget *temporary.Store
+	// hasTemporaryParameters says that EXECUTE passes a variable with userVariable.isFromTemporaryTable.
+	hasTemporaryParameters bool
 
 	// usedBytes includes planBytes, the estimate for a large statement's syntax tree and plan.
 	usedBytes, planBytes int64

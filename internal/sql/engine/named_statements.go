@@ -31,11 +31,13 @@ func (execution *execution) executeNamedStatement(tree *ast.Execute) error {
 		return err
 	}
 	defer func() { session.statement.namedText = prepared.text }() // Each attempt resets session.statement.
+	defer func() { execution.hasTemporaryParameters = false }()
 	for _, name := range tree.VarList {
 		stored, err := session.getPublicVariable(name)
 		if err != nil {
 			return err
 		}
+		execution.hasTemporaryParameters = execution.hasTemporaryParameters || stored.isFromTemporaryTable
 		parameter := scalar.Parameter{Value: stored.value}
 		if stored.valueType.IsBinaryString() {
 			parameter.Form = scalar.FormBinary

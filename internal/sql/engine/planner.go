@@ -69,14 +69,14 @@ type variableType struct {
 
 func (planned *statementPlan) isValidFor(execution *execution) bool {
 	session, environment := execution.session, &execution.environment
-	if session.temporaryTables.hidesTableOf(planned) {
+	if session.temporaryTables.hidesTableOf(planned) || execution.hasTemporaryParameters {
 		return false
 	}
 	if planned.catalog.Value() != environment.Transaction.Catalog() || planned.settings != session.Planning || !planned.signature.Accepts(environment.Parameters) {
 		return false
 	}
 	for _, assumed := range planned.variableTypes {
-		if actual := session.objects.variables[assumed.name]; !assumed.valueType.Equal(&actual.valueType.Type) || assumed.secrecy != actual.secrecy {
+		if actual := session.objects.variables[assumed.name]; !assumed.valueType.Equal(&actual.valueType.Type) || assumed.secrecy != actual.secrecy || actual.isFromTemporaryTable {
 			return false
 		}
 	}
@@ -101,6 +101,9 @@ func (execution *execution) getPlan(cached *statement, tree ast.Statement) (*sta
 		return planned, nil
 	}
 	planner := execution.newPlanner(cached.database)
+	if execution.hasTemporaryParameters {
+		planner.recordTemporaryUse()
+	}
 	if err := planner.planStatement(tree); err != nil {
 		return nil, err
 	} else if err := planner.hideLookups(); err != nil {
@@ -122,8 +125,8 @@ type planner struct {
 	// createdView is the view that a schema statement is about to store, or nil.
 	createdView *catalog.View
 	// dependsOnData is set if the plan is valid only for this execution.
-	dependsOnData      bool
-	usesTemporaryTable bool
+	dependsOnData       bool
+	usesTemporaryValues bool
 	// tree is the argument of planStatement, or nil.
 	tree          ast.Statement
 	insertIDCalls *insertIDCalls
@@ -238,7 +241,7 @@ func (planner *planner) newBinder(resolver scalar.ResolverFunc) *bind.Binder {
 
 func (planner *planner) newWritePlanner() *dml.Planner {
 	planner.writePlanner = &dml.Planner{
-		Catalog: planner.execution.environment.Transaction.Catalog(), Database: planner.database, AllowsDeferral: !planner.session.engine.disablesOptimizer,
+		Catalog: planner.execution.environment.Transaction.Catalog(), Database: planner.database, AllowsDeferral: !planner.session.engine.disablesOptimizer && !planner.usesTemporaryValues,
 		NewBinder: planner.newBinder, BuildProgram: planner.buildWriteProgram, RequirePrivileges: planner.requireTargetPrivileges, FindTemporaryTable: planner.findTemporaryTable,
 		ReadInsertIDPerRow: func() { planner.recordInsertIDRead().isAlwaysVolatile = true },
 	}

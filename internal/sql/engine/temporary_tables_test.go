@@ -96,6 +96,20 @@ func TestTemporaryValuesBecomeNoPublishedKeyOrOperand(t *testing.T) {
 	} {
 		require.False(t, isPublished(statement), statement)
 	}
+	sqltest.ExecuteAll(t, db, "PREPARE reader FROM 'SELECT alias FROM parts WHERE name = ?'", "PREPARE writer FROM 'DELETE FROM parts WHERE name = ?'")
+	for _, assignment := range []string{
+		"SET @name = (SELECT name FROM plans)", "SET @name = @copy", "SELECT name INTO @name FROM plans", "SELECT @name := name FROM plans",
+	} {
+		for _, statement := range []string{
+			"SELECT alias FROM parts WHERE name = @name", "DELETE FROM parts WHERE name = @name", "EXECUTE reader USING @name", "EXECUTE writer USING @name",
+		} {
+			// The literal also leaves a cached plan.
+			sqltest.ExecuteAll(t, db, "SET @name = _binary'"+secret+"'")
+			require.True(t, isPublished(statement), statement)
+			sqltest.ExecuteAll(t, db, "SET @copy = (SELECT name FROM plans)", assignment)
+			require.False(t, isPublished(statement), "%s; %s", assignment, statement)
+		}
+	}
 	sqltest.ExecuteAll(t, db, "SET ledger_publish_conditions = 1")
 	require.True(t, isPublished(lookup))
 }

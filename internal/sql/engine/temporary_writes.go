@@ -113,12 +113,17 @@ func (planner *planner) findTemporaryTable(database, name string) *plan.Temporar
 	if found == nil {
 		return nil
 	}
-	planner.dependsOnData, planner.usesTemporaryTable = true, true
+	planner.recordTemporaryUse()
 	planner.recordSnapshotUse()
+	return found
+}
+
+// recordTemporaryUse marks a plan that can read values of a temporary table, directly or through a user variable.
+func (planner *planner) recordTemporaryUse() {
+	planner.dependsOnData, planner.usesTemporaryValues, planner.session.statement.usesTemporaryValues = true, true, true
 	if planner.writePlanner != nil {
 		planner.writePlanner.AllowsDeferral = false // A deferred operation would publish the values that come from the table.
 	}
-	return found
 }
 
 // FindRelation implements bind.Catalog. A temporary table hides a shared one of its name, except from views.
@@ -143,7 +148,7 @@ func (planner *planner) requireTargetPrivileges(required account.Privileges, dat
 // hideLookups precedes a statement that uses a temporary table, whose values can become keys and bounds of shared tables.
 // If the transaction commits, it publishes a read of those whole tables instead.
 func (planner *planner) hideLookups() error {
-	if !planner.usesTemporaryTable || planner.session.PublishesConditions || planner.execution.environment.Transaction.IsReadOnly() {
+	if !planner.usesTemporaryValues || planner.session.PublishesConditions || planner.execution.environment.Transaction.IsReadOnly() {
 		return nil
 	}
 	planner.session.hidesLookups = true

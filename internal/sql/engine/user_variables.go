@@ -17,6 +17,8 @@ type userVariable struct {
 	value     table.Value
 	valueType scalar.Type
 	secrecy   plan.Secrecy
+	// isFromTemporaryTable says that the assigning statement used temporary values, so that a read of the variable counts as one too.
+	isFromTemporaryTable bool
 }
 
 func foldVariableName(name string) string { return strings.ToLower(strings.Trim(name, "`'\"")) }
@@ -33,7 +35,7 @@ func (client *clientContext) assignResult(name string, value table.Value, query 
 
 // storeVariable converts value to a number or a string, as MySQL does.
 func (client *clientContext) storeVariable(name string, value table.Value, valueType *scalar.Type, secrecy plan.Secrecy) error {
-	stored := userVariable{value, scalar.Parameter{Value: value}.GetType(), secrecy}
+	stored := userVariable{value, scalar.Parameter{Value: value}.GetType(), secrecy, client.statement.usesTemporaryValues}
 	if isString := valueType.IsCharacterString() || valueType.IsBinaryString() || len(valueType.Members) > 0; isString {
 		stored.valueType = scalar.NewStringType(table.LongBlobLength, valueType.Collation)
 	} else if !value.IsNull() && !value.IsExactNumber() && !value.IsFloat() {
@@ -60,6 +62,9 @@ func (planner *planner) bindVariable(source *ast.ColName) (*scalar.Expr, error) 
 	}
 	name = foldVariableName(name)
 	stored := planner.session.objects.variables[name]
+	if stored.isFromTemporaryTable {
+		planner.recordTemporaryUse()
+	}
 	if readType, isAssigned := planner.assignedTypes[name]; isAssigned && readType.Kind != 0 {
 		return bindAssignedVariable(name, readType, stored.secrecy), nil
 	}
