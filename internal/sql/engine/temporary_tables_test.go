@@ -157,3 +157,11 @@ func TestRetriedStatementAssignsItsVariablesOnce(t *testing.T) {
 	require.EqualValues(t, 2, attemptCount.Load())
 	require.Equal(t, "11,31 31", queryValue[string](t, db, "SELECT CONCAT(GROUP_CONCAT(quantity ORDER BY id), ' ', @total) FROM stock"))
 }
+
+func TestStatementThatAssignsAVariableWaitsForContendedRows(t *testing.T) {
+	_, origin, db := startNode(t, func(config *sqlserver.Config) { config.Engine.Node.(*sqltest.Node).RestartsStatements = true })
+	waitCount := origin.ReadWaitCount.Load()
+	sqltest.ExecuteAll(t, db, "SET @total = 1", "UPDATE stock SET quantity = (@total := @total + quantity) WHERE id = 1")
+	require.Greater(t, origin.ReadWaitCount.Load(), waitCount)
+	require.Equal(t, "11 11", queryValue[string](t, db, "SELECT CONCAT(quantity, ' ', @total) FROM stock WHERE id = 1"))
+}

@@ -65,7 +65,7 @@ func evaluateAssignment(ctx *scalar.Context, node *scalar.Expr) table.Value {
 	if ctx.Err() != nil || execution.skipSideEffect() {
 		return value
 	}
-	execution.recordSideEffect()
+	execution.session.forbidRetry() // The statement itself may restart, because each attempt restores the variables.
 	if execution.savedVariables == nil {
 		execution.savedVariables = &savedVariables{maps.Clone(execution.session.objects.variables), execution.session.objects.variableSize}
 	}
@@ -101,7 +101,7 @@ type savedVariables struct {
 	size      int
 }
 
-// restoreVariables undoes the assignments of an attempt that lost a conflict.
+// restoreVariables undoes the assignments of an attempt that lost a conflict or has to wait for a row.
 func (execution *execution) restoreVariables() {
 	objects := &execution.session.objects
 	objects.variables, objects.variableSize, execution.savedVariables = execution.savedVariables.variables, execution.savedVariables.size, nil

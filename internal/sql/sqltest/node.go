@@ -54,6 +54,8 @@ type Node struct {
 
 	// RestartsStatements treats every read in a read-write transaction as contended. Set it before the first connection.
 	RestartsStatements bool
+	// ReadWaitCount counts the waits for contended reads.
+	ReadWaitCount atomic.Int64
 
 	network *Network
 	party   proof.PartyID
@@ -235,7 +237,10 @@ func (issued *ticket) PlanReads(progress txn.Progress, _ []txn.RowAccess) bool {
 	return needsRestart
 }
 
-func (*ticket) WaitForReads(context.Context) error { return nil }
+func (issued *ticket) WaitForReads(context.Context) error {
+	issued.node.ReadWaitCount.Add(1)
+	return nil
+}
 
 func (*ticket) AddPassiveLock(txn.RowAccess, bool) {}
 
