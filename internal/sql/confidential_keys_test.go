@@ -135,6 +135,8 @@ func TestAssigningAReaderColumnRepairsABadWrap(t *testing.T) {
 	network.Replay.CommitWrites(1, schema, txbody.Write{Kind: txbody.Update, Key: key, Row: table.AppendField(nil, rule.CellColumn, table.NewBytes(spoiled))})
 	connections.runStatements(t, []partyStatement{
 		{2, "SELECT price FROM deals", sqlerror.CodeUnreadableValue},
+		{2, "SELECT price FROM deals WHERE IS_READABLE(price)", sqlerror.CodeUnreadableValue},
+		{2, "SELECT price FROM deals WHERE price > 0 AND seller <> 'party1'", succeeds},
 		{2, "UPDATE deals SET buyer = buyer WHERE id = 1", succeeds},
 	})
 	require.Equal(t, "4150", sqltest.QueryText(t, connections[2], "SELECT price FROM deals"))
