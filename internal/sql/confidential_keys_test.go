@@ -67,11 +67,13 @@ func TestFastClockDoesNotOpenABidBeforeTheDeadline(t *testing.T) {
 	bidder := network.StartNode(2, nil)
 	bidder.KeyOrigin.ClockOffset = 2 * time.Hour
 	db, deadline := bidder.OpenDB(""), network.Replay.GetNow().Add(time.Hour)
+	db.SetMaxOpenConns(1)
 	sqltest.ExecuteAll(t, db, fmt.Sprintf(`CREATE TABLE bids (id INT PRIMARY KEY, bidder VARCHAR(64), buyer VARCHAR(64), price INT)
 		POLICY (SELECT (price) BY (bidder, buyer), UPDATE CHECK (LEDGER_TIME() >= '%s'))`, deadline.Time().UTC().Format(time.DateTime)),
 		"INSERT INTO bids VALUES (7, 'party2', NULL, 4150)")
 	_, err := db.Exec("UPDATE bids SET buyer = 'party1'")
 	require.ErrorContains(t, err, "Error 1142")
+	require.Equal(t, "1", sqltest.QueryText(t, db, "SELECT LAST_RECEIPT() IS NULL"))
 	require.Equal(t, 1, countWritingTransactions(t, bidder, "bids"))
 
 	network.Replay.Now = deadline
@@ -95,6 +97,7 @@ func TestKnownConflictGivesNoKeyToTheNewReader(t *testing.T) {
 			{1, "UPDATE deals SET status = 'canceled' WHERE id = 1", succeeds},
 			{2, "COMMIT", sqlerror.CodeConflict},
 		})
+		require.Equal(t, "1", sqltest.QueryText(t, connections[2], "SELECT LAST_RECEIPT() IS NULL"))
 		require.Equal(t, 2, countWritingTransactions(t, observer, "deals"), "idempotency_key=%q", idempotencyKey)
 	}
 }
