@@ -26,6 +26,9 @@ type appliedState struct {
 	height      proof.Height
 	timestamp   proof.Timestamp
 	appliedTime time.Time
+	// isLate says that the batch was older than maxTimestampAge at appliedTime. It requires that the node was stale until
+	// then, so that a skewed clock does not make every batch late.
+	isLate bool
 	// membership is in force at the next height.
 	membership *proof.Membership
 	// replicas are the party's replica nodes, this one included.
@@ -104,6 +107,7 @@ func (r *replica) answerCommits(batch *proof.Batch, commits []*pendingCommit) {
 
 func (r *replica) publishAppliedState(next appliedState, header *proof.Header, isRegistered bool) error {
 	next.height, next.timestamp, next.appliedTime, next.isRegistered = header.Height, header.Timestamp, time.Now(), isRegistered
+	next.isLate = r.runtime.Now().Sub(header.Timestamp.Time()) > maxTimestampAge && !r.partyNode.Subscriber.IsFresh(max(header.Height, 1)-1)
 	snapshot := r.Store().Snapshot()
 	next.finishedJobCount = snapshot.VersionCount(catalog.JobResultsID)
 	membership, versionCount := r.Ledger().Membership().At(header.Height+1), snapshot.VersionCount(catalog.PartyRecordsID)

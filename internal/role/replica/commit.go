@@ -132,7 +132,7 @@ func (r *replica) waitForCheckpoint(height proof.Height) bool {
 // getWritableState returns an applied state whose timestamp is recent enough to derive an expiry from.
 func (r *replica) getWritableState(ctx context.Context) (*appliedState, error) {
 	current := r.applied.Load()
-	if !r.isStale(current) && time.Since(current.appliedTime) > maxTimestampAge {
+	if !r.isStale(current) && (current.isLate || time.Since(current.appliedTime) > maxTimestampAge) {
 		ctx, cancel := context.WithTimeout(ctx, commitPollInterval)
 		defer cancel()
 		r.submitter.requestProbe()

@@ -3,7 +3,9 @@ package replica_test
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -11,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/relay"
 	"github.com/vinterhall/vinterdb/internal/role/replica/replicatest"
 )
 
@@ -50,6 +53,39 @@ func TestStaleNodeLabelsReadsAndRefusesWritesUntilTheLogReturns(t *testing.T) {
 	network.WaitForStatus(origin.Node, func(status httpapi.Status) bool { return status.Ready })
 	origin.ExecuteStatements("UPDATE items SET quantity = quantity + 1")
 	require.Equal(t, "2", origin.QueryText("SELECT quantity FROM items"))
+}
+
+// fillableDisk reports no available bytes while isFull is set.
+type fillableDisk struct {
+	vfs.FS
+	isFull atomic.Bool
+}
+
+func (disk *fillableDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	const totalBytes = 64 << 20
+	if disk.isFull.Load() {
+		return vfs.DiskUsage{TotalBytes: totalBytes}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: totalBytes}, nil
+}
+
+func TestFirstCommitAfterCatchingUpWithAnIdleLedgerDoesNotExpire(t *testing.T) {
+	network, disk := replicatest.NewNetwork(t, 2, 1), &fillableDisk{FS: vfs.NewMem()}
+	lagging, current := network.StartReplica("party1-replica1", disk), network.StartReplica("party2-replica1", vfs.NewMem())
+	lagging.ExecuteStatements("CREATE TABLE events (id INT PRIMARY KEY)")
+	current.ExecuteStatements(createItems)
+	disk.isFull.Store(true)
+	network.WaitForStatus(lagging.Node, func(status httpapi.Status) bool { return !status.Ready })
+	current.ExecuteStatements(insertItem, insertItem)
+	// Staleness follows the monotonic clock, so the last batch must also be old by that.
+	for previousHeight, height := "", current.QueryText("SELECT LEDGER_HEIGHT()"); height != previousHeight; {
+		time.Sleep(relay.MaxStaleness)
+		previousHeight, height = height, current.QueryText("SELECT LEDGER_HEIGHT()")
+	}
+	network.ClockOffset.Store(int64(time.Minute))
+	disk.isFull.Store(false)
+	network.WaitForStatus(lagging.Node, func(status httpapi.Status) bool { return status.Ready })
+	lagging.ExecuteStatements("INSERT INTO events VALUES (1)")
 }
 
 func TestOutcomeIsFoundByKeyWithinItsPartyAndByHashEverywhere(t *testing.T) {

@@ -34,6 +34,9 @@ import (
 
 // Network has one log node, and replica nodes and one verifier per party.
 type Network struct {
+	// ClockOffset is the time.Duration added to the wall clock of every node.
+	ClockOffset atomic.Int64
+
 	t         *testing.T
 	directory string
 	Genesis   *proof.Genesis
@@ -140,7 +143,7 @@ func (network *Network) StartNode(name string, role proof.Role, fileSystem vfs.F
 		config.SQL = nodeconfig.SQLConfig{Listen: network.getAddress(member.ID, sqlListener), AdminUser: "admin", AdminPasswordFile: network.getPath("token")}
 	}
 	ctx, cancel := context.WithCancel(network.t.Context())
-	config.Machine.FS = fileSystem
+	config.Machine = nodeconfig.Machine{FS: fileSystem, ReadWallClock: func() time.Time { return time.Now().Add(time.Duration(network.ClockOffset.Load())) }}
 	var first, current atomic.Pointer[node.Runtime]
 	var running sync.WaitGroup
 	running.Go(func() {
