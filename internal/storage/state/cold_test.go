@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,12 +14,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/base/durable/crashfs"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const bucketDirectory = "/bucket"
@@ -415,4 +418,48 @@ func TestJoinFromABaseBuildsNoIndex(t *testing.T) {
 	statetest.PruneAll(t, joined)
 	model.RequireStore(joined)
 	require.NoError(t, scrubStore(joined, nil))
+}
+
+func TestChangesReadTheirColdPredecessorsAhead(t *testing.T) {
+	t.Parallel()
+	const updateCount = 50
+	shared := newBucket(t)
+	store := shared.openSealedStore(vfs.NewMem())
+	schema := createTable(t, store.Store)
+	commitBeforeWindow(t, []*state.Store{store.Store}, schema, listInserts(schema, 10_000))
+	var updates []state.Write
+	for ordinal := range updateCount { // The order hides the frames from the detection of sequential readers.
+		updates = append(updates, statetest.NewWrite(schema, ordinal*37%updateCount*150, 1, nil))
+	}
+	commitWrites(t, store.Store, schema, updates...)
+	store.evictAll()
+	_, err := store.ReadVersion(schema.ID, 8000) // Only a store that has waited for its archive reads ahead.
+	require.NoError(t, err)
+
+	changeCount := 0
+	for change, err := range store.ReadChanges([]table.ID{schema.ID}, store.Height(), store.Height()) {
+		require.NoError(t, err)
+		require.NotNil(t, change.OldRow)
+		changeCount++
+		shared.failsReads.Store(true)
+	}
+	require.Equal(t, updateCount, changeCount)
+}
+
+func TestTableWithFewLargeVersionsIsEvicted(t *testing.T) {
+	t.Parallel()
+	store := newBucket(t).openSealedStore(vfs.NewMem())
+	schema := createTable(t, store.Store)
+	var inserts []state.Write
+	for id := range 8 {
+		inserts = append(inserts, statetest.NewWrite(schema, id, 0, make([]byte, store.options.MaxLocalBytes/4)))
+	}
+	commitBeforeWindow(t, []*state.Store{store.Store}, schema, inserts)
+	store.evictAll()
+	store.sealAll()
+	var violation error
+	if actual := store.countLocalBytes(); uint64(actual) > store.options.MaxLocalBytes {
+		violation = fmt.Errorf("expected at most %d local bytes, actual %d", store.options.MaxLocalBytes, actual)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/last-versions-cannot-leave.md", violation)
 }
