@@ -169,3 +169,7 @@ These VMs had almost no steal time but slower cores, some without AVX-512: a rep
 - **Some VMs cannot replay 50,000 tx/s.** One verifier fell 158 s behind, on 2.4 cores and without steal time, and another verifier and three replica nodes were also well behind at the end. Execution is serial and has 28 to 30% of a node's CPU time.
 - **A boundary stalled a verifier's replay** for up to 0.55 s.
 - This run does not show what avoiding BBR gains, because the slower machines hide it.
+
+## The highest rate within the targets
+
+**Question.** Without switches, with 9,000 submissions a second and cheaper replay, which rate of `--production` has a p99 within 100, and what does 50,000 tx/s have over three minutes?

@@ -106,7 +106,8 @@ def print_step(step: dict[str, Any], machines: list[Measurement]) -> None:
     print(f"\n### {step['offered_rate']} tx/s offered\n")
     print(f"{writes['per_second']:.0f} tx/s committed, {writes.get('refused', 0)} refused and {writes['timed_out']} timed out. Latency: p50 {writes['latency_ms']['p50']:.0f} ms, p99 {writes['latency_ms']['p99']:.0f}. "
           f"Floor: p50 {get_quantile(floor, 0.5):.0f}, p99 {get_quantile(floor, 0.99):.0f}. "
-          f"The slowest verifier's lag: p99 {step.get('countersignature_lag_ms', {}).get('p99', math.nan):.0f}.")
+          f"The slowest verifier's lag: p99 {step.get('countersignature_lag_ms', {}).get('p99', math.nan):.0f}. "
+          f"A quorum's: {step.get('quorum_lag_p99_ms', math.nan):.0f}.")
     print_phases(origins)
     print_usage(machines)
     print_last_machines(origins)

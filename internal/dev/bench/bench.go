@@ -39,6 +39,7 @@ type Benchmark struct {
 	pools    [][stageCount]recentPool
 	model    *model
 	receipts *receiptLog // nil without a manifest
+	quorum   int         // 0 without a manifest
 
 	schedule *schedule
 	recorder *recorder
@@ -64,7 +65,11 @@ func New(target Target, options Options, progressOutput io.Writer) (*Benchmark, 
 		if err != nil {
 			return nil, err
 		}
-		b.receipts = newReceiptLog(trust, options)
+		genesis, err := trust.ResolveKeys(nil)
+		if err != nil {
+			return nil, err
+		}
+		b.receipts, b.quorum = newReceiptLog(trust, options), genesis.Quorum()
 	}
 	return b, nil
 }

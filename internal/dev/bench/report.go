@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/proof"
@@ -45,6 +46,8 @@ type StepReport struct {
 	Reads           Statistics `json:"reads"`
 	// Lag holds, for each percentile, the highest countersignature lag of any verifier.
 	Lag *Percentiles `json:"countersignature_lag_ms,omitempty"`
+	// QuorumLagP99Milliseconds is the highest p99 among the fastest verifiers that form the genesis file's quorum, or 0 if too few have one.
+	QuorumLagP99Milliseconds float64 `json:"quorum_lag_p99_ms,omitempty"`
 	// IsWithinLimits is true for an open-loop step without refusals whose p99 latency and lag are within the limits.
 	IsWithinLimits           bool         `json:"within_limits"`
 	Operations               []Statistics `json:"operations"`
@@ -183,11 +186,16 @@ func (b *Benchmark) buildStepReport(step int, start, end usageSample) StepReport
 			report.LockingByParty = append(report.LockingByParty, accumulator.getStatistics(b.target.parties[index].name, duration))
 		}
 	}
+	var lagP99s []float64
 	for _, histogram := range accumulators.lagByVerifier {
 		if histogram.histogram != nil {
 			lag, worst := histogram.getPercentiles(), cmp.Or(report.Lag, &Percentiles{})
 			report.Lag = &Percentiles{max(worst.P50, lag.P50), max(worst.P99, lag.P99), max(worst.P999, lag.P999), max(worst.Maximum, lag.Maximum)}
+			lagP99s = append(lagP99s, lag.P99)
 		}
+	}
+	if slices.Sort(lagP99s); b.quorum > 0 && len(lagP99s) >= b.quorum {
+		report.QuorumLagP99Milliseconds = lagP99s[b.quorum-1]
 	}
 	if len(b.options.Rates) > 0 {
 		report.OfferedRate = &b.options.Rates[step]

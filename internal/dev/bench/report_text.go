@@ -77,6 +77,9 @@ func (s *StepReport) writeText(table io.Writer) {
 	if s.Lag != nil {
 		fmt.Fprintf(table, "  Countersignature lag of the slowest verifier: p50 %.0f ms, p99 %.0f ms, max %.0f ms\n", s.Lag.P50, s.Lag.P99, s.Lag.Maximum)
 	}
+	if s.QuorumLagP99Milliseconds > 0 {
+		fmt.Fprintf(table, "  Of the fastest quorum: p99 %.0f ms\n", s.QuorumLagP99Milliseconds)
+	}
 	if len(s.Roles) > 0 {
 		fmt.Fprint(table, "\n  Per transaction and node\tCPU µs\tDisk written B\tDisk read B\tSent B\tReceived B\tPeak memory MiB\n")
 	}
