@@ -3,6 +3,7 @@ package membership_test
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -58,4 +59,30 @@ func TestLosingLogLeaderFailsNoCommit(t *testing.T) {
 func (c *consortium) removeHighWaterMark(name string) {
 	identity := c.loadIdentity(name)
 	require.NoError(c.t, os.RemoveAll(fmt.Sprintf("/dev/shm/vinterdb-%d/%s-%d.mark", os.Getuid(), identity.InitialMembership.NetworkID, identity.Self.ID)))
+}
+
+// Within the trust period a retired log node is a minority, so the late party needs neither an operator nor a confirmation.
+func TestLateNodeIgnoresARetiredLogNodeThatRunsFromAnOldDisk(t *testing.T) {
+	t.Parallel()
+	parties, late := []string{"farm", "mill"}, []string{"mill-replica1", "mill-verifier"}
+	c := foundConsortium(t, parties, []string{"log1", "log2", "log3"})
+	c.insertEvent(firstReplica, 1, late...)
+	c.stopNodes(syscall.SIGTERM, append(late, "log1")...)
+	dataDirectory, oldDisk := c.loadConfig("log1").DataDirectory, filepath.Join(t.TempDir(), "old")
+	require.NoError(t, os.CopyFS(oldDisk, os.DirFS(dataDirectory)))
+	c.startNodes("log1")
+	c.replaceLogNode("log1", parties...)
+	c.stopNodes(syscall.SIGTERM, "log1")
+	db := c.openDB(firstReplica)
+	clustertest.WaitUntil(t, func() error {
+		_, err := db.Exec("REPLACE INTO events (id) VALUES (2)")
+		return err
+	})
+	c.stopNodes(syscall.SIGTERM, "farm-verifier")
+
+	c.eraseDisk("log1")
+	require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(oldDisk)))
+	c.startProcesses("log1")
+	c.startNodes(late...)
+	c.requireCurrentEvents("1,2", "mill-replica1")
 }

@@ -251,6 +251,10 @@ func TestPartiesReturnAfterARecoveryAbandonedTwoRotationsAndAnAdmission(t *testi
 	c.waitForEpoch(2, append(rotated, firstReplica)...)
 
 	c.waitForAlarm("yard-verifier", alarmstore.KindConflictingRecovery)
+	c.waitForBranchState(anchor.Stopped, admitted...)
+	c.requireRefusedWrite("yard-replica1")
+	ids, _ := c.readEvents("yard-replica1")
+	require.Equal(t, "1", ids)
 	c.stopNodes(syscall.SIGTERM, admitted...)
 	for _, name := range admitted {
 		require.NoError(t, os.RemoveAll(c.loadConfig(name).DataDirectory))
