@@ -324,6 +324,39 @@ func TestScansAndJoinsReadObjectsWithFewRequests(t *testing.T) {
 	require.NoError(t, scrubStore(joined, nil))
 }
 
+func TestJoinWritesTheObjectsThatTheArchiveLacks(t *testing.T) {
+	t.Parallel()
+	const rowCount = 10_000
+	shared, otherParty := newBucket(t), statetest.Open(t, vfs.NewMem())
+	verifier := shared.openSealedStore(vfs.NewMem())
+	schema := createTable(t, verifier.Store)
+	createTable(t, otherParty)
+	commitBeforeWindow(t, []*state.Store{verifier.Store, otherParty}, schema, listInserts(schema, rowCount))
+	verifier.evictAll()
+	paths, _ := shared.listObjects("versions")
+	for _, path := range paths {
+		require.NoError(t, shared.Remove(path))
+	}
+	root, err := otherParty.ResultRootAt(otherParty.Height())
+	require.NoError(t, err)
+
+	for name, source := range map[string]struct {
+		bucket *bucket
+		peers  []state.Peer
+	}{
+		"lost objects":   {shared, []state.Peer{statetest.Peer{Store: verifier.Store}, statetest.Peer{Store: otherParty}}},
+		"unused archive": {newBucket(t), []state.Peer{statetest.Peer{Store: otherParty}}},
+	} {
+		options := source.bucket.addArchive(statetest.NewPrunedOptions(vfs.NewMem(), otherParty.ServeHistory))
+		joined, err := state.Join(t.Context(), options, state.JoinOptions{RootHeight: otherParty.Height(), ResultRoot: root, Peers: source.peers})
+		require.NoError(t, err, name)
+		segmentPaths, _ := listLogFiles(t, options.FS, recordlog.SegmentSuffix)
+		require.Empty(t, segmentPaths, name)
+		require.EqualValues(t, rowCount, joined.Snapshot().RowCount(schema.ID), name)
+		require.NoError(t, errors.Join(scrubStore(joined, nil), joined.Close()), name)
+	}
+}
+
 func TestObjectsStoreAnUnchangedLargeValueOnce(t *testing.T) {
 	t.Parallel()
 	shared, value := newBucket(t), make([]byte, 20_000)

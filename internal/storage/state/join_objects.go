@@ -10,8 +10,9 @@ import (
 )
 
 // With Options.MaxLocalBytes, a join takes the versions of a large table from the party's objects, and stores no segments for them.
+// It writes the objects that the archive lacks, because the live versions could exceed the limit.
 
-// findObjects sets the length of joined.objects to the number of its first subtrees that the archive has.
+// findObjects sets the length of joined.objects to the number of its first subtrees that can be objects.
 func (joiner *joiner) findObjects(joined *joinedTable, liveBits *bitmap.Tree) error {
 	if joiner.options.MaxLocalBytes == 0 || keepsLiveVersions(joined.id) || len(joined.prefix.Segments) == 0 {
 		return nil
@@ -37,17 +38,10 @@ func (joiner *joiner) countObjects(joined *joinedTable, liveBits *bitmap.Tree) (
 		}
 		liveCount += uint64(len(indexes))
 	}
-	exists := make([]bool, len(segments))
-	err := runTasks(len(segments), maxConcurrentReads, true, func(ordinal int) (err error) {
-		if subtree := coldlog.Subtree(segments[ordinal].Subtree); subtree.IsValid() {
-			exists[ordinal], err = joiner.options.Archive.HasObject(joiner.ctx, subtree.ComputeObjectName())
-		}
-		return err
-	})
-	for count < len(exists) && exists[count] {
+	for count < len(segments) && coldlog.Subtree(segments[count].Subtree).IsValid() {
 		count++
 	}
-	return count, err
+	return count, nil
 }
 
 // readObject passes the versions at indexes to addVersion, and returns the encoded description of the part's object.
@@ -67,8 +61,12 @@ func (part *tablePart) readObject(subtree coldlog.Subtree, indexes []uint64) (_ 
 			return part.addVersion(index, payload)
 		})
 	}
-	description, err := readVersions()
-	if err != nil && !isArchiveOutage(err) && ctx.Err() == nil {
+	var description coldlog.Description
+	exists, err := part.joiner.options.Archive.HasObject(ctx, subtree.ComputeObjectName()) // A read of an unused archive reports an outage.
+	if exists {
+		description, err = readVersions()
+	}
+	if (err != nil || !exists) && !isArchiveOutage(err) && ctx.Err() == nil {
 		if err = part.joiner.tryPeers(func(peer Peer) error { return part.joiner.store.copyObject(ctx, log, part.table.id, subtree, peer) }); err == nil {
 			description, err = readVersions()
 		}
