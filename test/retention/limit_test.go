@@ -46,12 +46,12 @@ func startLimitedNetwork(t *testing.T, archiveURL string) *network {
 	return n
 }
 
-// executeWhenAccepted repeats a statement that a node has refused, or that has expired, because its uploads lag.
+// executeWhenAccepted repeats a statement that a node has refused, because its uploads lag.
 func (n *network) executeWhenAccepted(db *sql.DB, statement string) {
 	clustertest.WaitUntil(n.t, func() error {
 		_, err := db.Exec(statement)
 		if err != nil {
-			require.Regexp(n.t, "^Error (1290|1637|1213)", err.Error())
+			require.Regexp(n.t, "^Error (1290|1637)", err.Error())
 		}
 		return err
 	})
