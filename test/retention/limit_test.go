@@ -145,7 +145,11 @@ func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 	n.loadDocuments(0, documentCount/4)
 	earlyHeight := n.queryText(n.OpenDB(prunedNode), "SELECT LEDGER_HEIGHT()")
 	n.loadDocuments(documentCount/4, documentCount)
-	require.Positive(t, n.readMetric(prunedNode, "adopted_objects_total"))
+	var adoptedCount float64 // Any node can be the writer, because one takes over from a slower one.
+	for _, name := range []string{prunedNode, prunedSibling, ownVerifier} {
+		adoptedCount += n.readMetric(name, "adopted_objects_total")
+	}
+	require.Positive(t, adoptedCount)
 	for _, statement := range []string{
 		"CREATE UNIQUE INDEX by_amount_and_id ON documents (amount, id)",
 		"CREATE TABLE notes (id INT PRIMARY KEY, document INT, FOREIGN KEY (document) REFERENCES documents (id))",
