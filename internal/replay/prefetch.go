@@ -179,33 +179,10 @@ func (requester *rowRequester) requestRow(id table.ID, key []byte, hint txbody.H
 
 func isValidKeyLength(key []byte) bool { return len(key) > 0 && len(key) <= table.MaxKeyLength }
 
-// These bound the prefetches for one submission into the CPU cache.
-const maxBodyCount, maxElementCount, maxEncodedBytes = 8, 4, 2048
-
-// prefetchState overlaps the CPU cache misses of the submission at index in its rows and in the conflict window.
-func (executor *executor) prefetchState(submissions []preparedSubmission, index int) {
-	firstRequest, bodies := 0, submissions[index].bodies
-	if index > 0 {
-		firstRequest = submissions[index-1].requestCount
-	}
-	executor.writer.PrefetchRowData(firstRequest, submissions[index].requestCount)
-	for i := range min(len(bodies), maxBodyCount) {
-		for j := range min(len(bodies[i].Tables), maxElementCount) {
-			access := &bodies[i].Tables[j]
-			if len(access.Reads) == 0 {
-				continue
-			}
-			writes := executor.window.getNewest().tables[access.ID]
-			for k := 0; k < min(len(access.Reads), maxElementCount) && writes != nil; k++ {
-				writes.PrefetchRow(access.Reads[k].Key)
-			}
-		}
-	}
-}
-
 // prefetchSubmissions starts loading the submissions after the first, which another core may have prepared, into the CPU cache.
 // Each is one pointer further along than the next.
 func prefetchSubmissions(submissions []preparedSubmission) {
+	const maxBodyCount, maxElementCount, maxEncodedBytes = 8, 4, 2048
 	for distance := 1; distance < min(len(submissions), 4); distance++ {
 		submission := &submissions[distance]
 		bodies := submission.bodies[:min(len(submission.bodies), maxBodyCount)]

@@ -10,7 +10,6 @@ import (
 	"hash/maphash"
 	"sort"
 
-	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -108,16 +107,6 @@ func (writes *TableWrites) ReserveRepetitions(count int) {
 func (writes *TableWrites) AddRow(key []byte, mask Mask, height proof.Height, position proof.Position) {
 	writes.primary.append(key, len(writes.writes), mask)
 	writes.writes = append(ReserveElements(writes.writes, 1), rowWrite{height: height, position: position})
-	if len(writes.writes)-writes.hashedCount <= cpucache.GroupLength { // The next row query will hash it.
-		writes.PrefetchRow(key)
-	}
-}
-
-// PrefetchRow starts loading the slot of key into the CPU cache.
-func (writes *TableWrites) PrefetchRow(key []byte) {
-	if len(writes.slots) > 0 {
-		cpucache.PrefetchValue(&writes.slots[uint32(maphash.Bytes(writes.seed, key))&uint32(len(writes.slots)-1)])
-	}
 }
 
 // hashWrite makes a write the newest of its key in the hash table.

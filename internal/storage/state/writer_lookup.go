@@ -290,17 +290,6 @@ func (writer *Writer) Get(id table.ID, key []byte) (row Row, found bool, err err
 	return slot.row, true, nil
 }
 
-// PrefetchRowData starts loading into the CPU cache the beginning of the first rows among the adopted requests [start, end).
-func (writer *Writer) PrefetchRowData(start, end int) {
-	const maxRowBytes = 2 * cpucache.LineBytes
-	slots := writer.buffers.slots.slots
-	for index := start; index < min(end, start+cpucache.GroupLength, len(slots)); index++ {
-		if data := slots[index].row.Data; len(data) > 0 {
-			cpucache.PrefetchBytes(data[:min(len(data), maxRowBytes)])
-		}
-	}
-}
-
 // GetData is Get for the encoded row alone, which is nil if it does not exist. It is a catalog.Getter.
 func (writer *Writer) GetData(id table.ID, key []byte) ([]byte, error) {
 	row, _, err := writer.Get(id, key)
