@@ -74,6 +74,7 @@ func TestEarlierAbsenceHidesNoUniqueKey(t *testing.T) {
 	runBatch := func(run func(*state.Writer)) {
 		writer, err := store.Begin()
 		require.NoError(t, err)
+		defer writer.Abort(state.ErrClosed)
 		run(writer)
 		_, err = writer.Commit(nil)
 		require.NoError(t, err)
