@@ -137,3 +137,33 @@ func TestIndexesMoveToBaseRuns(t *testing.T) {
 		require.Empty(t, n.WaitForStatus(name, func(httpapi.Status) bool { return true }).Alarms, name)
 	}
 }
+
+// A single party has no peer that could supply pages.
+func TestNodesWithBaseRunsStartWhileTheArchiveIsDown(t *testing.T) {
+	t.Parallel()
+	server := archivetest.StartS3Server(t)
+	n := &network{t: t, Cluster: clustertest.Start(t, cluster.Options{
+		Topology: cluster.Topology{PartyCount: 1, ReplicaCount: 1, LogNodeCount: 1}, ArchiveURL: server.URL,
+		EditGenesis: func(genesis *proof.Genesis) { genesis.Limits.BaseMiB = 1 },
+	})}
+	db := n.OpenDB(prunedNode)
+	n.executeStatement(db, "CREATE TABLE tickets (id INT PRIMARY KEY, code CHAR(24) UNIQUE, amount INT, body TEXT)")
+	n.executeStatement(db, "CREATE USER clerk IDENTIFIED BY 'clerk-password'")
+	n.addBases(0, 2)
+	n.waitForBaseRuns(10, ownVerifier, prunedNode)
+	// Writes that the verifier had yet to replay would need the archive.
+	height := n.WaitForStatus(prunedNode, func(httpapi.Status) bool { return true }).Height
+	n.WaitForStatus(ownVerifier, func(status httpapi.Status) bool { return status.Height >= height })
+	n.StopNodes(prunedNode, ownVerifier)
+
+	server.IsDown.Store(true)
+	n.StartNodes(ownVerifier, prunedNode)
+	db = n.OpenDB(prunedNode)
+	n.executeStatement(db, "CREATE TABLE notes (id INT PRIMARY KEY)")
+	n.executeStatement(db, "INSERT INTO notes VALUES (1)")
+	_, err := db.Exec("SELECT code FROM tickets WHERE id = 500")
+	require.ErrorContains(t, err, "Error 1290")
+
+	server.IsDown.Store(false)
+	n.executeWhenAccepted(db, "DELETE FROM tickets WHERE id = 500")
+}

@@ -97,6 +97,11 @@ func (runs *BaseRuns) load(store *Store) error {
 		var run *baserun.Run
 		run, err = runs.storage.Open(context.Background(), descriptors[index])
 		runs.active, isListed[descriptors[index].String()] = append(runs.active, run), true
+		if err == nil {
+			if err = runs.loadSystemPages(context.Background(), run, false); isArchiveOutage(err) {
+				err = nil // Only a join or a damaged file leaves the pages remote, and reads then ask for them again.
+			}
+		}
 	}
 	for _, run := range runs.retired {
 		isListed[run.String()] = run.obsoleteTime == 0
@@ -109,6 +114,17 @@ func (runs *BaseRuns) load(store *Store) error {
 	}
 	store.lsm.SetBase(context.Background(), listBaseIndexes(runs.active...))
 	return store.lsm.DropBases(keyrun.CountBases(descriptors))
+}
+
+// loadSystemPages keeps the current index entries of the tables with keepsLiveVersions local, so that a node starts and
+// follows the ledger while a remote archive is down.
+func (runs *BaseRuns) loadSystemPages(ctx context.Context, run *baserun.Run, waitsForArchive bool) error {
+	if !runs.storage.Archive.IsRemote() {
+		return nil
+	}
+	return run.LoadPages(ctx, func(id keyrun.BaseSectionID) bool {
+		return id.Kind == keyrun.KindCurrent && id.Table != transactionTable && keepsLiveVersions(id.Table)
+	}, waitsForArchive)
 }
 
 func (store *Store) recordPageRead(duration time.Duration) {
@@ -210,6 +226,11 @@ func (runs *BaseRuns) ListBuilt() []keyrun.BaseRun {
 // that end at a durable height.
 func (runs *BaseRuns) install(ctx context.Context, added ...*baserun.Run) error {
 	store := runs.store
+	for _, run := range added {
+		if err := runs.loadSystemPages(ctx, run, true); err != nil {
+			return lsm.ClassifyError(err)
+		}
+	}
 	if err := store.lsm.LoadBaseFilters(ctx, listBaseIndexes(added...)); err != nil {
 		return err
 	}

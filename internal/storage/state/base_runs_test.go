@@ -19,7 +19,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/durable/crashfs"
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
@@ -275,6 +277,36 @@ func TestAnotherPartySuppliesDamagedObjects(t *testing.T) {
 	defer os.Rename(directory+".unmounted", directory) //nolint:errcheck // The cleanup of the test reports it.
 	objects.ClearCache()
 	model.RequireSnapshot(store.Snapshot())
+}
+
+func TestStoreWithBaseRunsOpensWhileTheArchiveIsDown(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	objects, err := archive.New(archive.Options{FS: vfs.Default, Directory: t.TempDir(), URL: "file://" + directory})
+	require.NoError(t, err)
+	defer objects.Close()
+	model, builderOptions := newBaseModel(t, 8), newBaseOptions(vfs.NewMem(), objects, state.BuildsBaseRuns)
+	builder := statetest.OpenWithOptions(t, builderOptions)
+	model.ApplyBatches(builder, 12*baseLength)
+	statetest.BuildBaseRuns(t, builder)
+	require.NoError(t, builder.Close())
+
+	// A start replaces a damaged file.
+	require.NoError(t, durable.WriteFile(builderOptions.FS, statetest.Directory+"/base-runs/0-10.pages", []byte("damaged")))
+	require.NoError(t, statetest.OpenWithOptions(t, builderOptions).Close())
+
+	require.NoError(t, os.Rename(directory, directory+".unmounted"))
+	defer os.Rename(directory+".unmounted", directory) //nolint:errcheck // The cleanup of the test reports it.
+	objects.ClearCache()
+	snapshot := statetest.OpenWithOptions(t, builderOptions).Snapshot()
+	require.NotNil(t, snapshot.Catalog().GetSchema(catalog.FirstUserTableID))
+	_, isFound, err := catalog.ReadBoundary(snapshot.GetData, 11)
+	require.NoError(t, err)
+	require.True(t, isFound)
+	rows := snapshot.Scan(catalog.FirstUserTableID, state.Range{})
+	defer rows.Close()
+	require.False(t, rows.Next())
+	require.ErrorIs(t, rows.Err(), archive.ErrUnavailable, "the pages of user tables stay in the archive")
 }
 
 func TestLostLocalObjectWithoutAPeerFailsTheStore(t *testing.T) {

@@ -73,6 +73,8 @@ type Section struct {
 	pages                  []pageLocation
 	// fragments has a part of the first key of each page but the first.
 	fragments []keyFragment
+	// localPages is nil unless Run.LoadPages has selected the section.
+	localPages [][]byte
 
 	getUpperTree func() *merkle.Tree
 }
@@ -146,6 +148,9 @@ func (section *Section) locatePage(page int) (object *leafObject, frame int) {
 
 // readPage returns the verified content of a page, which is immutable.
 func (section *Section) readPage(page int) ([]byte, error) {
+	if section.localPages != nil {
+		return section.localPages[page], nil
+	}
 	storage := section.run.storage
 	object, frame := section.locatePage(page)
 	if content, found := storage.Archive.GetCachedFrame(object.Name, frame); found {
@@ -161,7 +166,7 @@ func (section *Section) readPage(page int) ([]byte, error) {
 
 // prefetchPages starts to cache the pages [first, end), as far as they exist and are in one object.
 func (section *Section) prefetchPages(first, end int) {
-	if first, end = max(first, 0), min(end, len(section.pages)); first < end {
+	if first, end = max(first, 0), min(end, len(section.pages)); first < end && section.localPages == nil {
 		object, frame := section.locatePage(first)
 		section.run.storage.Archive.PrefetchFrames(&object.Object, frame, min(end-first, object.frameCount-frame))
 	}
