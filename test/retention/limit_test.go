@@ -171,12 +171,17 @@ func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 	require.ErrorContains(t, db.QueryRow("SELECT MAX(body) FROM documents WHERE id BETWEEN 20000 AND 20009").Scan(new(string)), "Error 1290 (HY000): the archive is unavailable")
 	n.executeWhenAccepted(db, "INSERT INTO documents VALUES (1000000, 0, '')")
 
+	var restorations []func()
 	for index, name := range server.ListObjects(t, "party1/versions-")[:6] {
-		server.EditObject(t, name, []func([]byte) []byte{func([]byte) []byte { return nil }, statetest.FlipMiddleBit}[index%2])
+		restorations = append(restorations, server.EditObject(t, name, []func([]byte) []byte{func([]byte) []byte { return nil }, statetest.FlipMiddleBit}[index%2]))
 	}
 	server.IsDown.Store(false)
 	n.requireEqualDocuments(prunedNode, earlyHeight)
 
+	// An object that no read has needed may still be damaged. The verifier could then refuse a plan from a base.
+	for _, restore := range restorations {
+		restore()
+	}
 	n.replaceDisk(prunedSibling)
 	n.StartNodes(prunedSibling)
 	log, err := os.ReadFile(n.GetNode(prunedSibling).LogFile)

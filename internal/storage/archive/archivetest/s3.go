@@ -91,18 +91,19 @@ func (server *S3Server) ListObjects(t testing.TB, namePrefix string) (names []st
 	return names
 }
 
-// EditObject replaces an object with the result of edit, or deletes it if that is nil.
-func (server *S3Server) EditObject(t testing.TB, name string, edit func([]byte) []byte) {
+// EditObject replaces an object with the result of edit, or deletes it if that is nil. restore writes the original content.
+func (server *S3Server) EditObject(t testing.TB, name string, edit func([]byte) []byte) (restore func()) {
 	object, err := server.client.GetObject(t.Context(), bucketName, prefix+"/"+name, minio.GetObjectOptions{})
 	require.NoError(t, err)
 	defer object.Close()
-	content, err := io.ReadAll(object)
+	original, err := io.ReadAll(object)
 	require.NoError(t, err)
-	if content = edit(content); content == nil {
+	if content := edit(bytes.Clone(original)); content == nil {
 		require.NoError(t, server.client.RemoveObject(t.Context(), bucketName, prefix+"/"+name, minio.RemoveObjectOptions{}))
 	} else {
 		require.NoError(t, server.putObject(t, prefix+"/"+name, content))
 	}
+	return func() { require.NoError(t, server.putObject(t, prefix+"/"+name, original)) }
 }
 
 func (server *S3Server) putObject(t testing.TB, key string, content []byte) error {
