@@ -106,10 +106,16 @@ func (store *Store) moveBase(height proof.Height) error {
 	if height <= store.PrunedHeight() {
 		return nil
 	}
-	// The base cannot be repaired, so it is checked against the checkpoint first.
+	// The base cannot be repaired, so it is checked against the checkpoint first. A node that is catching up may not reach
+	// one before its disk is full. Its batches were verified against a later one on arrival, so its head takes that role.
 	checkpoint := store.Checkpoint()
 	if checkpoint == nil || checkpoint.Height <= height {
-		return checkHeight(height+1, store.CheckpointHeight())
+		headHeight := store.Height()
+		root, err := store.RootAt(headHeight)
+		if err != nil {
+			return err
+		}
+		checkpoint = &proof.Checkpoint{LogHead: proof.LogHead{Height: headHeight, Root: root}}
 	}
 	if _, err := store.VerifyBatch(height+1, checkpoint); err != nil {
 		return err

@@ -212,3 +212,29 @@ func TestPrunedLedgerOpensWithoutItsSourceAfterACatchUp(t *testing.T) {
 	complete.isOffline = true
 	require.Equal(t, store.Checkpoint(), complete.openStore(complete.getPrunedOptions(disk.CrashClone(vfs.CrashCloneCfg{}))).Checkpoint())
 }
+
+func TestLedgerIsPrunedDuringACatchUpWithoutCheckpoints(t *testing.T) {
+	for _, checkpointHeight := range []proof.Height{0, 11} {
+		complete, disk := newCompleteLedger(t, 1000), crashfs.New()
+		store := complete.openStore(complete.getPrunedOptions(disk))
+		if checkpointHeight > 0 {
+			complete.copyBatches(store, checkpointHeight)
+		}
+		for store.Height() < 900 {
+			batch, err := complete.ReadBatch(store.Height() + 1)
+			require.NoError(t, err)
+			require.NoError(t, store.AppendCommitted([]*proof.Batch{batch}, nil))
+			if height := store.Height(); height%300 == 0 {
+				complete.isOffline = true
+				require.NoError(t, errors.Join(store.SyncRepairs(), store.Prune(height)))
+				disk = disk.CrashClone(vfs.CrashCloneCfg{})
+				store = complete.openStore(complete.getPrunedOptions(disk))
+				require.Equal(t, height-1, store.PrunedHeight())
+				require.Equal(t, checkpointHeight, store.CheckpointHeight())
+			}
+		}
+		complete.copyBatches(store, complete.Height())
+		complete.isOffline = false
+		complete.requireEqualReads(store)
+	}
+}
