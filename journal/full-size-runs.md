@@ -86,7 +86,8 @@ The machines committed 49,789 and 49,919 tx/s. Rows that join stages add their q
 **Question.** Do the checks pass at 50,000 tx/s on the production schema, with constraints and rules, and what are the overall percentiles? Does ranking sources by their timers' lateness
 win back the time on the way to the party? Do the thirteen parties now commit within 11 s?
 
-At b176bf6d, on new VMs: one run of `--constraints --rules` with three steps of 25 s. All checks passed. [Performance](../docs/reference/performance.md#forty-parties) has the overall figures.
+At b176bf6d, on new VMs: one run of `--constraints --rules` with three steps of 25 s. All checks passed.
+At 10,000, 30,000 and 50,000 tx/s, the p50 was 52, 58 and 81, and the p99 167, 729 and 4,391. The last step committed 48,497 tx/s, and its slowest verifier lagged by 15.8 s.
 
 | Phase, mean per machine | 10,000 tx/s: half of the machines | 90% | Last | 50,000 tx/s: half | 90% | Last |
 |---|--:|--:|--:|--:|--:|--:|
@@ -165,7 +166,7 @@ These VMs had almost no steal time but slower cores, some without AVX-512: a rep
 | Standard error | 2.3 | 6.4 | 4.3 | 3.1 | |
 
 - **The busiest party set the p99.** Its nodes used 3.0 to 3.6 of their four cores, about 260 µs for each transaction of their own clients on top of 2.3 cores for everyone's. Its p50 was 144 although `replay` took only 10 to 20,
-  so its time went into the queue of SQL requests and then into the generator's queue for a connection. The median party's p99 was 350.
+  so its time went into the queue of SQL requests and then into the generator's queue for a connection. The median party's p99 was 342.
 - **Some VMs cannot replay 50,000 tx/s.** One verifier fell 158 s behind, on 2.4 cores and without steal time, and another verifier and three replica nodes were also well behind at the end. Execution is serial and has 28 to 30% of a node's CPU time.
 - **A boundary stalled a verifier's replay** for up to 0.55 s.
 - This run does not show what avoiding BBR gains, because the slower machines hide it.
@@ -173,3 +174,41 @@ These VMs had almost no steal time but slower cores, some without AVX-512: a rep
 ## The highest rate within the targets
 
 **Question.** Without switches, with 9,000 submissions a second and cheaper replay, which rate of `--production` has a p99 within 100, and what does 50,000 tx/s have over three minutes?
+
+At 3add8b5d, on VMs with much steal time again: four steps of 20 s, whose checks all passed, and then 40 s at 50,000 tx/s. [Performance](../docs/reference/performance.md#forty-parties) has the overall figures.
+**No rate met the target**, so the run of three minutes was not made.
+
+| Phase, mean per machine | 20,000 tx/s: half of the machines | 90% | Last | 40,000 tx/s: half | 90% | Last |
+|---|--:|--:|--:|--:|--:|--:|
+| `queue` | 4.5 | 5.7 | 6.2 | 5.5 | 5.7 | 5.7 |
+| `submit` | 4.1 | 6.1 | 9.8 | 4.6 | 5.9 | 17.0 |
+| `distribute` and `replicate` | 5.9 | 10.0 | 12.0 | 6.8 | 8.8 | 14.5 |
+| `send`, `deliver` and `relay` | 4.2 | 10.4 | 34.0 | 5.6 | 14.2 | 36.2 |
+| `propagate` | 29.5 | 39.2 | 44.9 | 29.5 | 39.5 | 43.3 |
+| `replay` | 1.7 | 4.6 | 38.4 | 4.0 | 15.0 | 93.0 |
+| `siblings` | 3.3 | 7.9 | 15.4 | 4.5 | 11.1 | 26.3 |
+| Whole transaction, p50 | 57 | 76 | 115 | 68 | 87 | 137 |
+| Whole transaction, p99 | 110 | 255 | 778 | 174 | 758 | 1,983 |
+| The floor, p50 and p99 over all machines | 37, 62 | | | 38, 64 | | |
+
+| 40,000 tx/s, median machine | Cores computing | In the kernel | Other processes | Steal (highest) | Share of time with a task waiting for a core | For the disk | Sent, MB/s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Log leader | 0.86 | 0.64 | 1.63 | 1.25 | 26% | 7% | 70 |
+| Log follower | 0.76 | 0.56 | 1.08 | 1.32 (1.99) | 13% | 8% | 150 |
+| Busiest party's replica node | 1.74 | 0.51 | 0.97 | 0.29 (0.89) | 9% | 1% | 1.3 |
+| Other replica node | 1.24 | 0.36 | 0.48 | 0.42 (3.24) | 20% | 2% | 0.2 |
+| Verifier | 1.11 | 0.28 | 0.23 | 0.16 (1.89) | 13% | 2% | 0.2 |
+
+- **Up to 20,000 tx/s the p99 does not depend on the rate**, so CPU time per transaction does not explain it. At 10,000 and 20,000, each of the eight last machines had over 1.1 cores of steal time, or a sibling that had.
+  A commit passes through its generator, its node, the fetcher and a sibling, and through three log machines, which had 1.3 to 2.3 cores of steal time at the median. The floor's probe passes through one party machine.
+- **The run at 50,000 tx/s has no report.** One replica VM had 3.3 cores of steal time and replayed at under a third of the rate. It had not caught up two minutes after the load, and the benchmark then ended without its figures.
+  All 120 workers wait for every replica node, and their TLS handshakes took some of that VM's time. By the workers' progress lines, they committed about 49,000 tx/s, and the median machine's typical second had a p99 of 151.
+
+### What stands in the way
+
+| Obstacle | Measurement | Next idea |
+|---|---|---|
+| Machines with steal time, at any rate | A p99 of 176 at 10,000 tx/s. On the VMs with the least steal time, it was 140 at 40,000, with BBR at half of the parties | Keep a slow node out of the relay and the siblings' wait from its first slow second, and for longer |
+| The busiest party's cores | 3.0 to 3.6 of 4 at 50,000 tx/s on slow VMs | [Replay](production-replay-profiles.md) and the [origin](origin-cost.md) both have flat profiles now |
+| The slowest verifier | Its lag exceeds 2 s from 40,000 tx/s on, while a quorum's stays at 0.4 s | Less work for a lagging node |
+| The benchmark | One lagging node loses a whole run's figures | Report them with a failed `convergence` check, and let a worker wait only for its own party |
