@@ -161,7 +161,7 @@ func TestNodesWithBaseRunsStartWhileTheArchiveIsDown(t *testing.T) {
 	db = n.OpenDB(prunedNode)
 	n.executeStatement(db, "CREATE TABLE notes (id INT PRIMARY KEY)")
 	n.executeStatement(db, "INSERT INTO notes VALUES (1)")
-	_, err := db.Exec("SELECT code FROM tickets WHERE id = 500")
+	_, err := db.Exec("SELECT MAX(code) FROM tickets WHERE id BETWEEN 500 AND 600")
 	require.ErrorContains(t, err, "Error 1290")
 
 	server.IsDown.Store(false)

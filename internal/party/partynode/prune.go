@@ -54,7 +54,11 @@ func (partyNode *Node) getMaxSealedBatchHeight() proof.Height {
 	if partyNode.isCopyingState.Load() {
 		return partyNode.Ledger.Height()
 	}
-	return partyNode.getRestartHeight()
+	if partyNode.runtime.Disk.GetUrgency() > 0 { // The payload store may be waiting for the space that sealing frees.
+		return partyNode.getRestartHeight()
+	}
+	// After a crash, the payload store reads the batches above its saved height again.
+	return min(partyNode.getRestartHeight(), partyNode.Payloads.SavedHeight())
 }
 
 // prunePeriodically only logs a failure, because it costs nothing but disk space. A failed store stops the node itself.
