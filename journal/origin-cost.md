@@ -77,3 +77,15 @@ All allocation of the node is 3.8%. Dropping every constraint check at the origi
 
 A refusal takes about 20 µs, of which 12 are socket calls, against 85 for a transaction. So refusing twice the capacity cannot leave 90% of it.
 `scripts/overload.py` on a heavily loaded machine committed 16% and 38% of the capacity, and 64% and 73% with `--throttle`, where the client refuses the excess as the Go client does. The p99 was 256 to 639 ms.
+
+## The closed loop before and after
+
+One party with `--constraints`, in three alternating runs against release 0.4.0 each, on different instances:
+
+| Build | tx/s | Release 0.4.0 | Ratio of the medians |
+|---|--:|--:|--:|
+| d03d6a3f, before these changes | 51,062; 57,677; 60,456 | 34,934; 39,995; 42,852 | 1.44 |
+| With them, at 1 to 14% steal time | 44,095; 47,451; 57,748 | 37,035; 42,738; 37,681 | 1.26 |
+| 431c67f0, also with confidential columns, bases and cheaper replay | 50,127; 52,697; 53,473 | 31,517; 41,994; 38,347 | 1.37 |
+
+So the throughput at saturation has not improved, and may have fallen by a few percent. No run compared the first and the last build directly.
