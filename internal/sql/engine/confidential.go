@@ -77,9 +77,12 @@ func (planner *planner) buildWriteProgram(query *plan.Query) (*execute.Program, 
 	return planner.buildProgram(query)
 }
 
-// admitForeignView precedes a query that uses view, which is its ForeignConfidentialView. The transaction can then no longer write.
-func (session *Session) admitForeignView(view *catalog.View, locksRows bool) error {
-	if locksRows || session.hasWriteStatement {
+// admitForeignView precedes each query. After one with a ForeignConfidentialView, the transaction can no longer write.
+func (session *Session) admitForeignView(query *plan.Query, locksRows bool) error {
+	view := query.ForeignConfidentialView
+	if view == nil {
+		return nil
+	} else if locksRows || session.hasWriteStatement {
 		return newForeignViewError(view)
 	} else if session.isInTransaction() {
 		session.foreignView = view

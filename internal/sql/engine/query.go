@@ -26,8 +26,8 @@ func (execution *execution) runPlanned(cached *statement, tree ast.Statement, is
 		if err == nil {
 			err = execution.session.checkWriteLock(tree, planned)
 		}
-		if err == nil && planned.query != nil && planned.query.Query().ForeignConfidentialView != nil {
-			err = execution.session.admitForeignView(planned.query.Query().ForeignConfidentialView, cached.parsed.LocksRows)
+		if err == nil && planned.query != nil {
+			err = execution.session.admitForeignView(planned.query.Query(), cached.parsed.LocksRows)
 		}
 		if err != nil {
 			return err

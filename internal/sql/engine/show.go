@@ -51,6 +51,8 @@ func (execution *execution) executeShow(tree *ast.Show) error {
 			return err
 		} else if err := planner.hideLookups(); err != nil {
 			return err
+		} else if err := session.admitForeignView(planner.query.Query(), false); err != nil {
+			return err
 		}
 		return execution.sendRows(planner.statementPlan)
 	}); err != nil {
