@@ -202,7 +202,7 @@ At 3add8b5d, on VMs with much steal time again: four steps of 20 s, whose checks
 - **Up to 20,000 tx/s the p99 does not depend on the rate**, so CPU time per transaction does not explain it. At 10,000 and 20,000, each of the eight last machines had over 1.1 cores of steal time, or a sibling that had.
   A commit passes through its generator, its node, the fetcher and a sibling, and through three log machines, which had 1.3 to 2.3 cores of steal time at the median. The floor's probe passes through one party machine.
 - **The run at 50,000 tx/s has no report.** One replica VM had 3.3 cores of steal time and replayed at under a third of the rate. It had not caught up two minutes after the load, and the benchmark then ended without its figures.
-  All 120 workers wait for every replica node, and their TLS handshakes took some of that VM's time. By the workers' progress lines, they committed about 49,000 tx/s, and the median machine's typical second had a p99 of 151.
+  All 120 workers waited for every replica node, and their TLS handshakes took some of that VM's time. They now wait for a majority, and only the check `convergence` for all. By the workers' progress lines, they committed about 49,000 tx/s, and the median machine's typical second had a p99 of 151.
 
 ### What stands in the way
 
@@ -211,4 +211,3 @@ At 3add8b5d, on VMs with much steal time again: four steps of 20 s, whose checks
 | Machines with steal time, at any rate | A p99 of 176 at 10,000 tx/s. On the VMs with the least steal time, it was 140 at 40,000, with BBR at half of the parties | Keep a slow node out of the relay and the siblings' wait from its first slow second, and for longer |
 | The busiest party's cores | 3.0 to 3.6 of 4 at 50,000 tx/s on slow VMs | [Replay](production-replay-profiles.md) and the [origin](origin-cost.md) both have flat profiles now |
 | The slowest verifier | Its lag exceeds 2 s from 40,000 tx/s on, while a quorum's stays at 0.4 s | Less work for a lagging node |
-| The benchmark | One lagging node loses a whole run's figures | Report them with a failed `convergence` check, and let a worker wait only for its own party |

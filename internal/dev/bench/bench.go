@@ -266,7 +266,7 @@ func (b *Benchmark) checkAnswers(checks *Checks) {
 func (b *Benchmark) RunChecks(ctx context.Context) Checks {
 	var checks Checks
 	b.checkAnswers(&checks)
-	dsns, err := b.waitForFinalOutcomes(ctx)
+	dsns, err := b.waitForFinalOutcomes(ctx, b.synchronizeReplicas)
 	checks.addResult("convergence", err, "%d of %d SQL nodes are current", len(dsns), len(b.target.listDSNs()))
 	if err != nil {
 		return checks

@@ -68,7 +68,7 @@ func (b *Benchmark) RunCoordinator(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	dsns, err := b.synchronizeReplicas(ctx)
+	dsns, err := b.synchronizeMajority(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +124,7 @@ func (b *Benchmark) RunWorker(ctx context.Context, nodeName string) (report *Rep
 	if err != nil {
 		return nil, err
 	}
-	dsns, err := b.waitForFinalOutcomes(ctx)
+	dsns, err := b.waitForFinalOutcomes(ctx, b.synchronizeMajority)
 	if err != nil {
 		return nil, err
 	}

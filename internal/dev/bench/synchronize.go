@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,6 +37,16 @@ func (b *Benchmark) listReachableNodes(ctx context.Context, nodes []cluster.Node
 // synchronizeReplicas waits until every replica node is ready and has applied all that was acknowledged so far,
 // and returns their DSNs.
 func (b *Benchmark) synchronizeReplicas(ctx context.Context) ([]string, error) {
+	return b.waitForReplicas(ctx, func(reachableCount int) int { return reachableCount })
+}
+
+// synchronizeMajority is synchronizeReplicas for the first majority, so that one lagging node does not lose a run's figures.
+func (b *Benchmark) synchronizeMajority(ctx context.Context) ([]string, error) {
+	return b.waitForReplicas(ctx, func(reachableCount int) int { return reachableCount/2 + 1 })
+}
+
+// waitForReplicas returns the DSNs in the manifest's order.
+func (b *Benchmark) waitForReplicas(ctx context.Context, getRequiredCount func(reachableCount int) int) ([]string, error) {
 	if b.target.manifest == nil {
 		return b.synchronizePeers(ctx)
 	}
@@ -47,18 +59,24 @@ func (b *Benchmark) synchronizeReplicas(ctx context.Context) ([]string, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, convergenceTimeout)
 	defer cancel()
-	var dsns []string
+	requiredCount, dsns := getRequiredCount(len(replicas)), make([]string, len(replicas))
+	var currentCount atomic.Int64
 	var waits errgroup.Group
-	for _, replica := range replicas {
+	for index, replica := range replicas {
 		waits.Go(func() error {
-			return replica.WaitForStatus(ctx, func(status httpapi.Status) bool { return status.Ready && status.Height >= height })
+			err := replica.WaitForStatus(ctx, func(status httpapi.Status) bool { return status.Ready && status.Height >= height })
+			if err == nil {
+				if dsns[index] = replica.DSN; currentCount.Add(1) == int64(requiredCount) {
+					cancel()
+				}
+			}
+			return err
 		})
-		dsns = append(dsns, replica.DSN)
 	}
-	if err := waits.Wait(); err != nil {
+	if err := waits.Wait(); currentCount.Load() < int64(requiredCount) {
 		return nil, fmt.Errorf("wait for height=%d: %w", height, err)
 	}
-	return dsns, nil
+	return slices.DeleteFunc(dsns, func(dsn string) bool { return dsn == "" }), nil
 }
 
 // synchronizePeers uses SQL alone. Galera waits in any read of a maintenance connection; VinterDB
@@ -88,12 +106,12 @@ func (b *Benchmark) synchronizePeers(ctx context.Context) ([]string, error) {
 	return dsns, nil
 }
 
-// waitForFinalOutcomes is synchronizeReplicas, and also settles the transactions with unknown outcomes.
-func (b *Benchmark) waitForFinalOutcomes(ctx context.Context) ([]string, error) {
+// waitForFinalOutcomes returns the result of synchronize, and also settles the transactions with unknown outcomes.
+func (b *Benchmark) waitForFinalOutcomes(ctx context.Context, synchronize func(context.Context) ([]string, error)) ([]string, error) {
 	if len(b.model.unknownEffects) > 0 {
 		time.Sleep(settlingTime)
 	}
-	dsns, err := b.synchronizeReplicas(ctx)
+	dsns, err := synchronize(ctx)
 	if err != nil {
 		return nil, err
 	}
