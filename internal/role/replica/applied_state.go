@@ -60,7 +60,7 @@ func (r *replica) loadAppliedState() (err error) {
 
 // observeBatch runs after each replayed batch.
 func (r *replica) observeBatch(batch *proof.Batch, result *replay.Result) error {
-	r.pacer.observeBatch(batch.Header.Height, result.Durations.Total())
+	r.pacer.observeBatch(batch.Header.Height, result.Durations.Total(), computeSmallShare(batch))
 	ordered, isRegistered, err := r.submitter.observeBatch(batch, result)
 	if err != nil {
 		return err

@@ -36,17 +36,19 @@ const (
 	minPacedReplayTime    = time.Millisecond
 	maxReplayTimeInFlight = 25 * time.Millisecond
 	// The pause after a paced transaction is a multiple of its batch's replay time. The factor grows from 1 to
-	// maxPauseFactor with the share of the pause in which replay is busy.
+	// maxPauseFactor with the share of the pause in which replay is busy with small transactions.
 	maxPauseFactor = 20
 	maxPause       = 2 * time.Second
+	// There is no pause after minQuietTime without a small transaction, because it would benefit none.
+	minQuietTime = 100 * time.Millisecond
 
 	// overrunRefillTime covers the last operation of a transaction that exhausts its budget.
 	overrunRefillTime = 300 * time.Millisecond
 	diskPollInterval  = 5 * time.Millisecond
 )
 
-// replayPacer limits the share of replay time that this node's large transactions take: about half on an idle network,
-// and a tenth on a busy one. Every node replays in one order, and the log throttles only once replay is late, so without it they would hold
+// replayPacer limits the share of replay time that this node's large transactions take: about half beside a few small transactions,
+// and a tenth beside many. Every node replays in one order, and the log throttles only once replay is late, so without it they would hold
 // up the commits of all parties. The node's own replay and disk stand in for those of the others, which do the same work.
 type replayPacer struct {
 	inFlight     *semaphore.Weighted
@@ -54,9 +56,9 @@ type replayPacer struct {
 	pendingBytes atomic.Int64
 
 	mutex sync.Mutex
-	// busyDuration is the total time with a batch in replay, up to lastAppliedTime.
-	busyDuration    time.Duration
-	lastAppliedTime time.Time
+	// busyDuration is the total replay time of small transactions, the last of which was applied at lastSmallTime.
+	busyDuration                   time.Duration
+	lastAppliedTime, lastSmallTime time.Time
 	// batchDurations is indexed by height, modulo its length.
 	batchDurations [1024]time.Duration
 }
@@ -65,12 +67,29 @@ func newReplayPacer(isDiskBehind func() bool) *replayPacer {
 	return &replayPacer{inFlight: semaphore.NewWeighted(int64(maxReplayTimeInFlight)), isDiskBehind: isDiskBehind, lastAppliedTime: time.Now()}
 }
 
-// observeBatch is called right after replay has spent duration on the batch at height.
-func (pacer *replayPacer) observeBatch(height proof.Height, duration time.Duration) {
+// computeSmallShare returns the share of the bodies' bytes that is in small transactions.
+func computeSmallShare(batch *proof.Batch) float64 {
+	smallBytes, totalBytes := 0, 0
+	for index := range batch.Submissions {
+		for ordinal := range batch.Submissions[index].Transactions {
+			length := len(batch.Submissions[index].Transactions[ordinal].Body)
+			if totalBytes += length; length < minEstimatedBodyBytes {
+				smallBytes += length
+			}
+		}
+	}
+	return float64(smallBytes) / float64(max(totalBytes, 1))
+}
+
+// observeBatch is called right after replay has spent duration on the batch at height, whose computeSmallShare is smallShare.
+func (pacer *replayPacer) observeBatch(height proof.Height, duration time.Duration, smallShare float64) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	now := time.Now()
-	pacer.busyDuration += min(duration, now.Sub(pacer.lastAppliedTime))
+	if smallShare > 0 {
+		pacer.busyDuration += time.Duration(smallShare * float64(min(duration, now.Sub(pacer.lastAppliedTime))))
+		pacer.lastSmallTime = now
+	}
 	pacer.lastAppliedTime, *pacer.findBatchDuration(height) = now, duration
 }
 
@@ -147,8 +166,12 @@ func (pacer *replayPacer) acquireWeight(ctx context.Context, weight int64) error
 // pauseAfterBatch lets the transactions that queued behind the batch at height commit, and slower nodes catch up.
 func (pacer *replayPacer) pauseAfterBatch(height proof.Height) {
 	pacer.mutex.Lock()
-	duration := *pacer.findBatchDuration(height)
+	duration, quietTime := *pacer.findBatchDuration(height), time.Since(pacer.lastSmallTime)
 	pacer.mutex.Unlock()
+	// Small transactions that arrived during this batch are not applied yet, so a long one always pauses.
+	if quietTime > minQuietTime && duration < minQuietTime {
+		return
+	}
 	startTime, initialBusyDuration := time.Now(), pacer.getBusyDuration()
 	for remaining := min(duration, maxPause); remaining >= minPacedReplayTime; {
 		time.Sleep(remaining)

@@ -64,15 +64,30 @@ func TestPauseAfterLargeTransactionGrowsWithReplayLoad(t *testing.T) {
 			pacer, large := newReplayPacer(func() bool { return false }), encodeDeletes(20_000)
 			release, err := pacer.admitBody(t.Context(), large, 0, catalog.NewEmpty())
 			require.NoError(t, err)
-			pacer.observeBatch(1, largeDuration)
+			pacer.observeBatch(1, largeDuration, 0.001)
 			release(txn.CommitResult{Height: 1})
 			var pause time.Duration
 			for height := proof.Height(2); !pacer.inFlight.TryAcquire(1); height++ {
 				time.Sleep(batchInterval)
-				pacer.observeBatch(height, batchInterval*loadPercent/100)
+				pacer.observeBatch(height, batchInterval, float64(loadPercent)/100)
 				pause += batchInterval
 			}
 			require.InEpsilon(t, expectedPause, pause, 0.05, "load_percent=%d", loadPercent)
 		})
 	}
+}
+
+func TestLargeTransactionsAloneDoNotPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pacer, large := newReplayPacer(func() bool { return false }), encodeDeletes(20_000)
+		batch := &proof.Batch{Submissions: []proof.Submission{{Transactions: []proof.Transaction{{Body: large}}}}}
+		pacer.observeBatch(1, time.Millisecond, 1)
+		time.Sleep(2 * minQuietTime)
+		release, err := pacer.admitBody(t.Context(), large, 0, catalog.NewEmpty())
+		require.NoError(t, err)
+		pacer.observeBatch(2, 40*time.Millisecond, computeSmallShare(batch))
+		release(txn.CommitResult{Height: 2})
+		synctest.Wait()
+		require.True(t, pacer.inFlight.TryAcquire(int64(maxReplayTimeInFlight)))
+	})
 }
