@@ -76,7 +76,7 @@ const (
 	KindCurrent SectionKind = iota
 	// KindRemoved is the entries that a base of the span removed and did not add again.
 	KindRemoved
-	// KindAnchor is every 16th version of each primary key.
+	// KindAnchor is one in 16 versions of each primary key.
 	KindAnchor
 )
 

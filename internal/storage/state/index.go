@@ -25,7 +25,7 @@ const (
 	spaceManifest spaceKind = iota + 1
 	// spaceBitmap holds the entries of package bitmap.
 	spaceBitmap
-	// spaceAnchor holds (primary key, version index) of every anchorInterval-th version of a key.
+	// spaceAnchor holds (primary key, version index) of one in anchorInterval versions of a key.
 	spaceAnchor
 	// spaceLive maps the current entries of an index to a version of their row: the newest one for
 	// the primary index, otherwise one since which the row has had the entry.

@@ -2,10 +2,13 @@ package state
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/maphash"
 	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
@@ -17,7 +20,7 @@ import (
 )
 
 // anchorInterval is the number of a key's versions per entry in the anchor index. A read at a past
-// height follows at most twice as many previous pointers, around one seek in that index.
+// height follows about twice as many previous pointers, around one seek in that index.
 const anchorInterval = 16
 
 // Row is one version of a row.
@@ -35,11 +38,22 @@ type Version struct {
 	Index proof.VersionIndex
 	// Encoded is the canonical encoding, which proof.HashVersion hashes.
 	Encoded []byte
-	// ordinal is the number of earlier versions of the key, modulo anchorInterval.
+	// ordinal is 0 for the first version of a key, and otherwise the result of Writer.chooseOrdinal.
 	ordinal uint8
 }
 
 func (version *Version) isAnchor() bool { return version.ordinal == anchorInterval-1 }
+
+// chooseOrdinal counts a key's versions only in base 0, which has the history of older releases. No tree covers
+// previousOrdinal, so a false one from an archive or a witness would otherwise change the anchors of a base run.
+func (writer *Writer) chooseOrdinal(index proof.VersionIndex, previousOrdinal uint8) uint8 {
+	if !writer.followsBoundary {
+		return (previousOrdinal + 1) % anchorInterval
+	}
+	var encoded [8]byte
+	binary.BigEndian.PutUint64(encoded[:], uint64(index))
+	return uint8(xxhash.Sum64(encoded[:]) % anchorInterval)
+}
 
 func (version *Version) toRow() Row {
 	return Row{Key: version.Key, Data: version.Row, Index: version.Index, Height: version.Height, Position: version.Position}

@@ -49,6 +49,8 @@ type Writer struct {
 	waitForVerdict func() error // Set for a tentative batch.
 
 	hasWritten, holdsWriteMutex, isSealed, hasHashedResults bool
+	// followsBoundary says that an earlier batch has ended base 0.
+	followsBoundary bool
 }
 
 // Begin starts the next batch, once the previous one is sealed or has ended.
@@ -63,6 +65,9 @@ func (store *Store) Begin() (*Writer, error) {
 	writer := &Writer{store: store, height: base.height + 1, catalog: base.catalog, buffers: store.acquireBuffers(), base: base, previous: store.sealedBuffers}
 	if count := len(writer.previous); count > 0 {
 		writer.height, writer.catalog = writer.previous[count-1].height+1, writer.previous[count-1].catalog
+	}
+	if boundaries := store.tables[catalog.BasesID]; boundaries != nil {
+		writer.followsBoundary = boundaries.nextIndex > 0
 	}
 	return writer, nil
 }
@@ -161,7 +166,7 @@ func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof
 	version.Key, version.Row, version.Columns, version.IsTombstone = write.Key, write.Data, write.Columns, write.Data == nil
 	if slot.hasVersion {
 		version.Previous, version.HasPrevious = slot.row.Index, true
-		version.ordinal = (slot.ordinal + 1) % anchorInterval
+		version.ordinal = writer.chooseOrdinal(version.Index, slot.ordinal)
 	}
 	if write.HashesLargeValues {
 		version.ValueHashes = proof.HashLargeValues(write.Data, slot.row.Data, slot.valueHashes)
