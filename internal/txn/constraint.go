@@ -105,7 +105,7 @@ func EvaluateChecks(evaluator *expr.Evaluator, schema *table.Schema, values []ta
 
 func (transaction *Transaction) checkUniqueKey(write *bufferedWrite, index *table.Index, key []byte) error {
 	schema, end := write.table.schema, table.AppendPrefixEnd(key)
-	if len(write.table.writes) == 0 && transaction.snapshot.ExcludesUniqueKey(schema.ID, index, key) {
+	if write.table.excludesInsertedKey(index.ID, key) && transaction.snapshot.ExcludesUniqueKey(schema.ID, index, key) {
 		end = bytes.Clone(end)
 		write.uniqueChecks = append(write.uniqueChecks, &rangeRead{Range: txbody.Range{Index: index.ID, Lower: slices.Clip(end[:len(key)]), Upper: end}})
 		return nil

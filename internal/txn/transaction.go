@@ -101,6 +101,8 @@ type tableState struct {
 
 	writes  []*bufferedWrite
 	indexes []*writeIndex
+	// insertedKeys is nil until a write follows another.
+	insertedKeys *insertedKeys
 
 	// firstRows and firstWrites are the initial storage of rows and writes.
 	firstRows   [2]*rowState

@@ -399,6 +399,9 @@ func (transaction *Transaction) removeLastWrite() *bufferedWrite {
 	transaction.writeBytes -= write.estimateSize()
 	transaction.rowBytes -= write.countHeldBytes()
 	write.row.lastWrite = write.previous
+	if keys := accessed.insertedKeys; keys != nil {
+		keys.writeCount = min(keys.writeCount, len(accessed.writes))
+	}
 	for _, index := range accessed.indexes {
 		index.truncateWrites(len(accessed.writes))
 	}
