@@ -77,7 +77,7 @@ type Index struct {
 // Open opens the index at its last manifest. It starts empty if that is missing or damaged.
 func Open(options Options) (*Index, error) {
 	options.FS, options.Logger = cmp.Or(options.FS, vfs.Default), cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.InlineRunBytes, options.SortBytes = cmp.Or(options.InlineRunBytes, 64<<10), cmp.Or(options.SortBytes, 64<<20)
+	options.InlineRunBytes, options.SortBytes = cmp.Or(options.InlineRunBytes, 64<<10), cmp.Or(options.SortBytes, 128<<20)
 	if options.ReadVersions == nil {
 		options.ReadVersions = options.Store.ReadVersions
 	}

@@ -2,12 +2,11 @@ package keyindex
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"encoding/binary"
 	"maps"
 	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
 )
@@ -18,24 +17,16 @@ type sorter struct {
 	storage                 *storage
 	firstHeight, lastHeight proof.Height
 	sections                map[keyrun.SectionID]*unsortedSection
-	keys                    []byte
-	entryCount              int
+	byteCount               int
+	radixSort               sortedrun.Sorter
 	spilled                 []*run
 }
 
 type unsortedSection struct {
-	entries        []unsortedEntry
+	// entries has heights as its versions.
+	entries        sortedrun.Buffer
 	completesIndex bool
 }
-
-type unsortedEntry struct {
-	// keyPrefix holds the first 8 bytes of the key, which decide most comparisons.
-	keyPrefix        uint64
-	keyBegin, keyEnd uint32 // Offsets in sorter.keys.
-	height           proof.Height
-}
-
-const unsortedEntryBytes = 24
 
 func (sorter *sorter) getSection(id keyrun.SectionID) *unsortedSection {
 	if sorter.sections[id] == nil {
@@ -45,44 +36,39 @@ func (sorter *sorter) getSection(id keyrun.SectionID) *unsortedSection {
 }
 
 func (sorter *sorter) addEntry(section *unsortedSection, key []byte, height proof.Height) error {
-	var prefix [8]byte
-	copy(prefix[:], key)
-	begin := len(sorter.keys)
-	sorter.keys = append(sorter.keys, key...)
-	section.entries = append(section.entries, unsortedEntry{binary.BigEndian.Uint64(prefix[:]), uint32(begin), uint32(len(sorter.keys)), height})
-	sorter.entryCount++
-	if len(sorter.keys)+sorter.entryCount*unsortedEntryBytes > sorter.storage.SortBytes {
+	if sorter.byteCount += section.entries.Add(key, uint64(height)); sorter.byteCount > sorter.storage.SortBytes {
 		return sorter.spill()
 	}
 	return nil
 }
 
-func (sorter *sorter) compareEntries(left, right unsortedEntry) int {
-	if left.keyPrefix != right.keyPrefix {
-		return cmp.Compare(left.keyPrefix, right.keyPrefix)
+// writeSection keeps the lowest height of each key.
+func (sorter *sorter) writeSection(writer *runWriter, entries *sortedrun.Buffer) {
+	var previousKey []byte // Keys are never empty.
+	var minHeight uint64
+	for key, height := range sorter.radixSort.Sort(entries) {
+		if bytes.Equal(key, previousKey) {
+			minHeight = min(minHeight, height)
+			continue
+		} else if previousKey != nil {
+			writer.addEntry(previousKey, proof.Height(minHeight))
+		}
+		previousKey, minHeight = key, height
 	}
-	if order := bytes.Compare(sorter.keys[left.keyBegin:left.keyEnd], sorter.keys[right.keyBegin:right.keyEnd]); order != 0 {
-		return order
+	if previousKey != nil {
+		writer.addEntry(previousKey, proof.Height(minHeight))
 	}
-	return cmp.Compare(left.height, right.height)
 }
 
 func (sorter *sorter) spill() error {
 	writer := sorter.storage.newRunWriter()
 	for _, id := range slices.SortedFunc(maps.Keys(sorter.sections), keyrun.SectionID.Compare) {
 		section := sorter.sections[id]
-		slices.SortFunc(section.entries, sorter.compareEntries)
-		var previousKey []byte
-		for _, entry := range section.entries {
-			if key := sorter.keys[entry.keyBegin:entry.keyEnd]; !bytes.Equal(key, previousKey) {
-				writer.addEntry(key, entry.height)
-				previousKey = key
-			}
-		}
+		sorter.writeSection(writer, &section.entries)
 		writer.finishSection(id, section.completesIndex)
-		section.entries = section.entries[:0]
+		section.entries = sortedrun.Buffer{}
 	}
-	sorter.keys, sorter.entryCount = sorter.keys[:0], 0
+	sorter.byteCount = 0
 	partial, err := writer.finish(sorter.firstHeight, sorter.lastHeight)
 	if err == nil {
 		sorter.spilled = append(sorter.spilled, partial)
