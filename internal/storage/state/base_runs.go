@@ -247,6 +247,7 @@ func (runs *BaseRuns) install(ctx context.Context, added ...*baserun.Run) error 
 	}
 	slices.SortFunc(active, func(left, right *baserun.Run) int { return int(left.FirstBase) - int(right.FirstBase) })
 	store.lsm.SetBase(ctx, listBaseIndexes(active...))
+	runs.storage.RecordSwitch()
 	if err := runs.commitLists(active, retired); err != nil {
 		return err
 	}

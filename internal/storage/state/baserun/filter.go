@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io/fs"
 	"runtime"
+	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -26,8 +28,11 @@ const (
 	oldestBitsPerKey, laterBitsPerKey = 18, 24
 	probeMultiplier                   = 0x9e3779b97f4a7c15
 
-	// missesBeforeLoad is the number of pages that are read in vain before their pack is loaded.
-	missesBeforeLoad = 8
+	// missesBeforeLoad is the number of pages that are read in vain before their pack is loaded, and
+	// missesBeforeUrgentLoad that number on a filling disk.
+	missesBeforeLoad, missesBeforeUrgentLoad = 8, 256
+	// A pack is in use for maxIdleSwitches changes of the list of runs after its last lookup or its loading.
+	maxIdleSwitches = 16
 )
 
 // Filtering says which part of its keys the filters of a section hold.
@@ -91,7 +96,7 @@ func excludesHash(block []byte, hash uint64) bool {
 	return false
 }
 
-// Packs that only misses have asked for are loaded below maxLoadUrgency of the archive, and evicted from EvictionUrgency on.
+// The disk is filling from maxLoadUrgency of the archive on. Packs that only misses have asked for are evicted from EvictionUrgency on.
 const (
 	maxLoadUrgency  = 0.5
 	EvictionUrgency = 0.9
@@ -106,7 +111,22 @@ type filterPack struct {
 	// loaded is nil until the verified filters are local.
 	loaded    atomic.Pointer[offheap.Region]
 	missCount atomic.Int32
+	// useEnd is the Storage.switchCount from which the pack is no longer in use.
+	useEnd    atomic.Uint64
 	loadMutex sync.Mutex
+}
+
+// RecordSwitch counts a change of the list of runs. Packs age by that count, so an idle node keeps the same ones in use.
+func (storage *Storage) RecordSwitch() { storage.switchCount.Add(1) }
+
+func (pack *filterPack) recordUse() {
+	if end := pack.run.storage.switchCount.Load() + maxIdleSwitches; pack.useEnd.Load() != end {
+		pack.useEnd.Store(end)
+	}
+}
+
+func (pack *filterPack) isInUse() bool {
+	return pack.useEnd.Load() > pack.run.storage.switchCount.Load()
 }
 
 func (pack *filterPack) getPath() string {
@@ -145,6 +165,7 @@ func (pack *filterPack) openFile() error {
 		return pack.run.storage.FS.Remove(pack.getPath())
 	}
 	pack.loaded.Store(region)
+	pack.recordUse()
 	return nil
 }
 
@@ -172,33 +193,90 @@ func (pack *filterPack) load(ctx context.Context) error {
 	return pack.openFile()
 }
 
-// recordMiss counts a read that the pack might have saved. After a failed load, and on a filling disk, the count starts again.
+// recordMiss counts a read that the pack might have saved. After a failed load, the count starts again.
 func (pack *filterPack) recordMiss() {
-	if storage := pack.run.storage; pack.loaded.Load() == nil && pack.missCount.Add(1) == missesBeforeLoad {
+	storage := pack.run.storage
+	if pack.loaded.Load() != nil {
+		return
+	}
+	count, urgency := pack.missCount.Add(1), storage.Archive.GetUrgency()
+	if count == missesBeforeLoad && urgency < maxLoadUrgency || count%missesBeforeUrgentLoad == 0 && urgency < 1 {
 		storage.startBackgroundWork(func() {
 			storage.loadSlots <- struct{}{}
 			defer func() { <-storage.loadSlots }()
-			if storage.Archive.GetUrgency() < maxLoadUrgency {
-				_ = pack.load(storage.lifetime) // Lookups read the pages instead.
-			}
+			_ = pack.load(storage.lifetime) // Lookups read the pages instead.
 			pack.missCount.Store(0)
 		})
 	}
 }
 
+// packRange is the part of a section whose filters are in one pack. Both bounds are inclusive, and may be mapped memory.
+type packRange struct {
+	*filterPack
+	lower, upper []byte
+}
+
+func (section *Section) listPackRanges() (ranges []packRange) {
+	for page := 0; page < len(section.pages) && section.Filtering != Unfiltered; {
+		next := packRange{section.getPack(page), section.getFirstKey(page), section.lastKey}
+		if page += pagesPerPack - (section.firstFilter+page)%pagesPerPack; page < len(section.pages) {
+			next.upper = section.getFirstKey(page)
+		}
+		ranges = append(ranges, next)
+	}
+	return ranges
+}
+
 func (index *Index) listPacks() (packs []*filterPack) {
 	for _, section := range index.sections {
-		if section.Filtering != Unfiltered {
-			packs = append(packs, section.run.packs[section.firstFilter/pagesPerPack:(section.firstFilter+len(section.pages)-1)/pagesPerPack+1]...)
+		for _, part := range section.listPackRanges() {
+			packs = append(packs, part.filterPack)
 		}
 	}
 	return packs
 }
 
-// LoadFilters makes all filters of the index local. It waits out outages of the archive.
-func (index *Index) LoadFilters(ctx context.Context) error {
+// listInheritedPacks returns the packs of section whose keys overlap a pack of previous that is in use.
+func (section *Section) listInheritedPacks(previous *Index) (packs []*filterPack) {
+	ranges := section.listPackRanges()
+	isInherited := make([]bool, len(ranges))
+	for _, replaced := range previous.sections {
+		for _, used := range replaced.listPackRanges() {
+			if !used.isInUse() {
+				continue
+			}
+			ordinal := sort.Search(len(ranges), func(ordinal int) bool { return bytes.Compare(ranges[ordinal].upper, used.lower) >= 0 })
+			for ; ordinal < len(ranges) && bytes.Compare(ranges[ordinal].lower, used.upper) <= 0; ordinal++ {
+				isInherited[ordinal] = true
+			}
+		}
+	}
+	runtime.KeepAlive(previous)
+	for ordinal, part := range ranges {
+		if isInherited[ordinal] {
+			packs = append(packs, part.filterPack)
+		}
+	}
+	return packs
+}
+
+// LoadFilters precedes a switch from previous, which may be nil, to runs that include those of index. It makes the filters
+// of new bases local, and of the others those in the key ranges where lookups have been. It waits out outages of the archive.
+func (index *Index) LoadFilters(ctx context.Context, previous *Index) error {
+	var packs []*filterPack
+	for _, section := range index.sections {
+		if previous == nil || section.run.FirstBase > previous.sections[len(previous.sections)-1].run.LastBase {
+			packs = append(packs, (&Index{sections: []*Section{section}}).listPacks()...)
+		} else {
+			packs = append(packs, section.listInheritedPacks(previous)...)
+		}
+	}
+	return loadPacks(ctx, packs)
+}
+
+func loadPacks(ctx context.Context, packs []*filterPack) error {
 	loads, ctx := errgroup.WithContext(ctx)
-	for _, pack := range index.listPacks() {
+	for _, pack := range packs {
 		if ctx.Err() != nil {
 			break
 		}
@@ -239,10 +317,11 @@ func (pack *filterPack) evict() error {
 	return pack.run.storage.FS.Remove(pack.getPath())
 }
 
-// StartLoadingFilters is LoadFilters in the background. After a failure, lookups read the pages instead.
+// StartLoadingFilters loads the packs that are in use, in the background. After a failure, lookups read the pages instead.
 func (index *Index) StartLoadingFilters() {
 	storage := index.sections[0].run.storage
-	storage.startBackgroundWork(func() { _ = index.LoadFilters(storage.lifetime) })
+	packs := slices.DeleteFunc(index.listPacks(), func(pack *filterPack) bool { return !pack.isInUse() })
+	storage.startBackgroundWork(func() { _ = loadPacks(storage.lifetime, packs) })
 }
 
 // Retire keeps the run from writing local files, so that they can be deleted. It stays readable.

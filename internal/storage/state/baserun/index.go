@@ -89,6 +89,7 @@ func (index *Index) ExcludesKey(key []byte, filtering Filtering) bool {
 	}
 	// The blocks are tested afterwards, so that their CPU cache misses overlap.
 	probes, hash := make([]probe, 0, 2*keyrun.MaxScheduledRuns), sortedrun.HashKey(key)
+	hasAllFilters := true
 	for _, section := range index.sections {
 		page, mayHaveKey, isCertain := section.findKeyPage(key, filtering)
 		if !mayHaveKey {
@@ -96,9 +97,11 @@ func (index *Index) ExcludesKey(key []byte, filtering Filtering) bool {
 		} else if isCertain {
 			return false
 		}
+		section.getPack(page).recordUse()
 		filter, region := section.getFilter(page)
 		if filter == nil {
-			return false
+			hasAllFilters = false
+			continue
 		}
 		probes = append(probes, probe{selectBlock(filter, hash), region})
 		cpucache.PrefetchBytes(probes[len(probes)-1].block[:1])
@@ -109,7 +112,7 @@ func (index *Index) ExcludesKey(key []byte, filtering Filtering) bool {
 			return false
 		}
 	}
-	return true
+	return hasAllFilters
 }
 
 // IsAfterLastKey reports whether key is above all keys.

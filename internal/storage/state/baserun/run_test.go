@@ -121,7 +121,7 @@ func TestReadsMatchTheUnionOfTheRuns(t *testing.T) {
 				bytes.Clone(section.getFirstKey(random.IntN(len(section.pages)))), section.lastKey,
 			}[random.IntN(6)]
 		}
-		require.NoError(t, index.LoadFilters(t.Context()))
+		require.NoError(t, index.LoadFilters(t.Context(), nil))
 		for range 60 {
 			minVersion := []uint64{0, 0, random.Uint64N(18_000), 17_000}[random.IntN(4)]
 			requireSelection(t, reader, sorted, sortedrun.Selection{Lower: chooseKey(), Upper: chooseKey(), MinVersion: minVersion, IsReverse: random.IntN(2) == 0})
@@ -184,7 +184,7 @@ func TestLargeRun(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, min(len(run.leafObjects), len(run.packs)), 2)
 	index := ListIndexes([]*Run{run})[testSection]
-	require.NoError(t, index.LoadFilters(t.Context()))
+	require.NoError(t, index.LoadFilters(t.Context(), nil))
 	reader, passedCount := index.NewReader(), 0
 	for round := range 20_000 {
 		ordinal := 1 + random.Int64N(entryCount)
@@ -215,7 +215,7 @@ func TestDamagedLocalFilesAreFetchedAgain(t *testing.T) {
 	disk := vfs.NewMem()
 	storage := newTestStorage(t, disk, "")
 	runs, union := writeRandomRuns(t, storage, rand.New(rand.NewPCG(4, 4)), WholeKeys, 3000)
-	require.NoError(t, ListIndexes(runs)[testSection].LoadFilters(t.Context()))
+	require.NoError(t, ListIndexes(runs)[testSection].LoadFilters(t.Context(), nil))
 	for _, path := range []string{"runs/0-0.directory", "runs/0-0.filters-0"} {
 		valid, err := durable.ReadFile(disk, path)
 		require.NoError(t, err)
@@ -225,7 +225,7 @@ func TestDamagedLocalFilesAreFetchedAgain(t *testing.T) {
 				run, err := storage.Open(t.Context(), runs[0].BaseRun)
 				require.NoError(t, err)
 				index := ListIndexes([]*Run{run})[testSection]
-				require.NoError(t, index.LoadFilters(t.Context()))
+				require.NoError(t, index.LoadFilters(t.Context(), nil))
 				actual, err := durable.ReadFile(disk, path)
 				require.NoError(t, err)
 				require.True(t, bytes.Equal(valid, actual))
@@ -240,7 +240,7 @@ func TestEvictedFiltersAreLoadedAgainAfterMisses(t *testing.T) {
 	disk := vfs.NewMem()
 	runs, union := writeRandomRuns(t, newTestStorage(t, disk, ""), rand.New(rand.NewPCG(5, 5)), WholeKeys, 3000)
 	index, absent := ListIndexes(runs)[testSection], encodeKey(10_000, 2)
-	require.NoError(t, index.LoadFilters(t.Context()))
+	require.NoError(t, index.LoadFilters(t.Context(), nil))
 	require.NoError(t, EvictFilters([]*Index{index}, []*Index{index}))
 	require.True(t, index.ExcludesKey(absent, WholeKeys))
 
@@ -285,4 +285,33 @@ func FuzzDirectoryAndPage(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestMergedRunLoadsOnlyTheFiltersInUse(t *testing.T) {
+	const entryCount = 700_000
+	storage := newTestStorage(t, vfs.NewMem(), "")
+	buildKey := func(value int64) []byte { return append(encodeKey(value), "a suffix that fills the pages early"...) }
+	var runs []*Run
+	var previous *Index
+	for base := range int64(2) {
+		entries := make([]sortedrun.Entry, entryCount)
+		for ordinal := range entries {
+			entries[ordinal] = sortedrun.Entry{Key: buildKey(2 * (base*entryCount + int64(ordinal))), IsNew: true}
+		}
+		runs = append(runs, writeRun(t, storage, uint64(base), WholeKeys, entries))
+		require.NoError(t, ListIndexes(runs[base:])[testSection].LoadFilters(t.Context(), previous))
+		previous = ListIndexes(runs)[testSection]
+	}
+	for range maxIdleSwitches {
+		storage.RecordSwitch()
+	}
+	used, unused := buildKey(2*entryCount+1001), buildKey(1001)
+	require.True(t, previous.ExcludesKey(used, WholeKeys))
+
+	merged, err := storage.Merge(t.Context(), runs, newFastPacer())
+	require.NoError(t, err)
+	index := ListIndexes([]*Run{merged})[testSection]
+	require.NoError(t, index.LoadFilters(t.Context(), previous))
+	require.True(t, index.ExcludesKey(used, WholeKeys))
+	require.False(t, index.ExcludesKey(unused, WholeKeys))
 }

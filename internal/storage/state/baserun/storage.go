@@ -13,6 +13,7 @@ import (
 	"io/fs"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,6 +64,7 @@ type Storage struct {
 	endLifetime context.CancelFunc
 	startMutex  sync.Mutex
 	loadSlots   chan struct{}
+	switchCount atomic.Uint64
 }
 
 // NewStorage performs no I/O.

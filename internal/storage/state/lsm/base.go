@@ -46,16 +46,21 @@ func (db *DB) hasRandomKeys(space Space) bool {
 // LoadBaseFilters precedes SetBase. It loads the filters that lookups will need, so that those do not wait for the archive.
 func (db *DB) LoadBaseFilters(ctx context.Context, indexes map[Space]*baserun.Index) error {
 	for space, index := range indexes {
-		if db.hasRandomKeys(space) {
-			if err := index.LoadFilters(ctx); err != nil {
-				return ClassifyError(err)
-			}
+		if !db.hasRandomKeys(space) {
+			continue
+		}
+		var previous *baserun.Index
+		if base := db.getBaseSpace(space); base != nil {
+			previous = base.index
+		}
+		if err := index.LoadFilters(ctx, previous); err != nil {
+			return ClassifyError(err)
 		}
 	}
 	return nil
 }
 
-// EvictBaseFilters deletes the local filters that LoadBaseFilters would not load.
+// EvictBaseFilters deletes the local filters of the spaces without random keys.
 func (db *DB) EvictBaseFilters() error {
 	var evicted, kept []*baserun.Index
 	if spaces := db.base.Load(); spaces != nil {
