@@ -46,15 +46,25 @@ func startLimitedNetwork(t *testing.T, archiveURL string) *network {
 	return n
 }
 
-// executeWhenAccepted repeats a statement that a node has refused, because its uploads lag.
+// tryStatement returns the refusal of a node whose uploads lag. Any other error fails the test.
+func (n *network) tryStatement(db *sql.DB, statement string) error {
+	_, err := db.Exec(statement)
+	if err != nil {
+		require.Regexp(n.t, "^Error (1290|1637)", err.Error())
+	}
+	return err
+}
+
 func (n *network) executeWhenAccepted(db *sql.DB, statement string) {
-	clustertest.WaitUntil(n.t, func() error {
-		_, err := db.Exec(statement)
-		if err != nil {
-			require.Regexp(n.t, "^Error (1290|1637)", err.Error())
-		}
-		return err
-	})
+	clustertest.WaitUntil(n.t, func() error { return n.tryStatement(db, statement) })
+}
+
+// waitForQuorum returns once each of the nodes has applied what prunedNode has now, and holds a quorum statement about it.
+func (n *network) waitForQuorum(names ...string) {
+	height := n.WaitForStatus(prunedNode, func(httpapi.Status) bool { return true }).Height
+	for _, name := range names {
+		n.WaitForStatus(name, func(status httpapi.Status) bool { return min(status.Height, status.QuorumHeight) >= height })
+	}
 }
 
 func formatDocumentInsert(firstID int) string {
@@ -144,7 +154,9 @@ func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 	n := startLimitedNetwork(t, server.URL)
 	n.loadDocuments(0, documentCount/4)
 	earlyHeight := n.queryText(n.OpenDB(prunedNode), "SELECT LEDGER_HEIGHT()")
+	n.waitForBaseRuns(10, prunedNode) // A join needs them before its conflict window.
 	n.loadDocuments(documentCount/4, documentCount)
+	n.waitForQuorum(prunedSibling, ownVerifier)
 	var adoptedCount float64 // Any node can be the writer, because one takes over from a slower one.
 	for _, name := range []string{prunedNode, prunedSibling, ownVerifier} {
 		adoptedCount += n.readMetric(name, "adopted_objects_total")
@@ -159,6 +171,7 @@ func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 		n.executeWhenAccepted(n.OpenDB(prunedNode), statement)
 	}
 	n.requireEqualDocuments(prunedSibling, earlyHeight)
+	n.waitForQuorum(ownVerifier)
 	n.auditDocuments("prove", "--key", "100")
 	n.auditDocuments("export", "--height", earlyHeight)
 
@@ -192,8 +205,7 @@ func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 	n.StartNodes(ownVerifier)
 	n.requireEqualDocuments(prunedNode, earlyHeight)
 	n.requireLimits()
-	appliedHeight := n.WaitForStatus(prunedNode, func(httpapi.Status) bool { return true }).Height
-	n.WaitForStatus(ownVerifier, func(status httpapi.Status) bool { return status.QuorumHeight >= appliedHeight })
+	n.waitForQuorum(ownVerifier)
 }
 
 func TestNodeRefusesWritesAtItsLimitAndOtherNodesMigrate(t *testing.T) {
@@ -202,12 +214,11 @@ func TestNodeRefusesWritesAtItsLimitAndOtherNodesMigrate(t *testing.T) {
 	n := startLimitedNetwork(t, server.URL)
 	server.IsDown.Store(true)
 	db, nextID := n.OpenDB(prunedNode), 0
-	var refusal error
-	for ; refusal == nil; nextID += documentsPerInsert {
-		require.Less(t, nextID, documentCount)
-		_, refusal = db.Exec(formatDocumentInsert(nextID))
-	}
+	// A refusal is temporary while pruning still frees space, so the load continues until a small write is refused too.
 	clustertest.WaitUntil(t, func() error {
+		for ; n.tryStatement(db, formatDocumentInsert(nextID)) == nil; nextID += documentsPerInsert {
+			require.Less(t, nextID, documentCount)
+		}
 		if _, err := db.Exec("DELETE FROM documents WHERE id = 1"); err == nil || !strings.Contains(err.Error(), "storage.max_local_mib=64 is too low") {
 			return cmp.Or(err, errors.New("the node accepts writes"))
 		}
@@ -217,7 +228,9 @@ func TestNodeRefusesWritesAtItsLimitAndOtherNodesMigrate(t *testing.T) {
 	server.IsDown.Store(false)
 	n.loadDocuments(nextID, documentCount*3/4)
 
-	// A restored node and those that have kept everything start above their limits.
+	// A restored node and those that have kept everything start above their limits. A backup's state ends at the newest
+	// quorum statement, for which party1's verifier must first catch up.
+	n.waitForQuorum(n.ListOtherNames("log1")...)
 	directory := t.TempDir()
 	clustertest.RunSuccessfully(t, "vinterdb", "backup", "--genesis", n.GenesisFile, "--data-dir", n.DataDirectory, directory)
 	n.replaceDisk(prunedSibling)
