@@ -85,6 +85,7 @@ type Archive struct {
 	readFailure atomic.Pointer[readFailure]
 	// markerMutex serializes prepareRemote.
 	markerMutex notify.Mutex
+	compression compressionMeter
 
 	readSlots, prefetchSlots, uploadSlots chan struct{}
 }

@@ -10,9 +10,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"sync"
-
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 )
@@ -55,17 +52,10 @@ type Object struct {
 	VerifyFrame func(index int, content []byte) error
 }
 
-var getFastEncoder = sync.OnceValue(func() *zstd.Encoder {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-		zstd.WithEncoderConcurrency(maxUploads), zstd.WithWindowSize(frameBytes))
-	if err != nil {
-		panic(err) // The options are constant.
-	}
-	return encoder
-})
-
 // ObjectBuilder collects the frames of an object in memory. The zero value is empty.
 type ObjectBuilder struct {
+	// Compression applies to the next AddFrame.
+	Compression   Compression
 	index, frames []byte
 }
 
@@ -73,7 +63,7 @@ type ObjectBuilder struct {
 func (builder *ObjectBuilder) AddFrame(content []byte) {
 	start := len(builder.frames)
 	builder.reserveBytes(len(content))
-	builder.frames = getFastEncoder().EncodeAll(content, binary.AppendUvarint(builder.frames, 2*uint64(len(content))+1))
+	builder.frames = builder.Compression.appendFrame(binary.AppendUvarint(builder.frames, 2*uint64(len(content))+1), content)
 	if len(builder.frames)-start > len(content) {
 		builder.frames = builder.frames[:start]
 		builder.AddRawFrame(content)

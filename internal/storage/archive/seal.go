@@ -11,16 +11,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/pacing"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
-
-var getEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {
-	return zstd.NewWriter(nil, zstd.WithEncoderConcurrency(2), zstd.WithEncoderCRC(false), zstd.WithWindowSize(frameBytes))
-})
 
 // Seal durably stores content as the sealed form of the file at path, which the caller then removes.
 func (archive *Archive) Seal(ctx context.Context, path string, content []byte) error {
@@ -45,13 +39,9 @@ func (archive *Archive) Seal(ctx context.Context, path string, content []byte) e
 // compressFrames trades about 4% of the size for speed, and uses more goroutines, while the local disk fills.
 func (archive *Archive) compressFrames(ctx context.Context, content []byte) ([][]byte, error) {
 	const maxWorkerCount = 4
-	encoder, err := getEncoder()
-	if err != nil {
-		return nil, err
-	}
-	urgency := archive.GetUrgency()
-	if urgency > 0 {
-		encoder = getFastEncoder()
+	urgency, compression := archive.GetUrgency(), archive.ChooseCompression(len(content))
+	if urgency == 0 && compression == Fast {
+		compression = dense
 	}
 	frames, workerCount := slices.Collect(slices.Chunk(content, frameBytes)), max(1, int(math.Ceil(urgency*maxWorkerCount)))
 	var workers sync.WaitGroup
@@ -59,7 +49,7 @@ func (archive *Archive) compressFrames(ctx context.Context, content []byte) ([][
 		workers.Go(func() {
 			pacer := pacing.Pacer{GetUrgency: archive.GetUrgency}
 			for index := first; index < len(frames) && ctx.Err() == nil; index += workerCount {
-				frames[index] = encoder.EncodeAll(frames[index], nil)
+				frames[index] = compression.appendFrame(nil, frames[index])
 				pacer.PauseIfDue()
 			}
 		})

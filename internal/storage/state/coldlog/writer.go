@@ -89,6 +89,11 @@ func (writer *Writer) addGroups() {
 			tree[node] = merkle.HashChildren(tree[2*node], tree[2*node+1])
 		}
 	}
+	byteCount := 0
+	for _, frame := range writer.frames {
+		byteCount += len(frame)
+	}
+	writer.object.Compression = writer.log.options.Archive.ChooseCompression(byteCount)
 	for group, frame := range writer.frames {
 		for level := range siblingCount {
 			copy(frame[level*merkle.HashSize:], tree[(groupsPerNode+group)>>level^1][:])
