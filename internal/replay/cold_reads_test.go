@@ -42,9 +42,13 @@ type coldLedger struct {
 func (ledger *coldLedger) getCode(id int64) int64 { return id * 7919 % int64(2*len(ledger.ids)) }
 
 func newColdLedger(t testing.TB, parentCount int, label string) *coldLedger {
+	return newColdLedgerWithOptions(t, parentCount, label, func(disk vfs.FS) state.Options { return state.Options{FS: disk} })
+}
+
+func newColdLedgerWithOptions(t testing.TB, parentCount int, label string, newOptions func(vfs.FS) state.Options) *coldLedger {
 	disk := vfs.NewCrashableMem()
 	// A start reads the rows of the conflict window's newest generation.
-	options := replaytest.Options{State: state.Options{FS: disk}, EditLimits: func(limits *proof.Limits) { limits.ConflictWindowWrites = 1024 }}
+	options := replaytest.Options{State: newOptions(disk), EditLimits: func(limits *proof.Limits) { limits.ConflictWindowWrites, limits.BaseMiB = 1024, 1 }}
 	ledger := &coldLedger{Ledger: replaytest.New(t, options), lastID: int64(parentCount), disk: disk}
 	for _, id := range rand.New(rand.NewPCG(1, 2)).Perm(parentCount / 2) {
 		ledger.ids = append(ledger.ids, int64(2*id))
@@ -142,6 +146,11 @@ var coldStatements = []coldStatement{
 
 // commitStatements commits writeCount writes of party 2.
 func (ledger *coldLedger) commitStatements(statement coldStatement, writeCount, writesPerTransaction, transactionsPerBatch int) {
+	ledger.commitEditedStatements(statement, writeCount, writesPerTransaction, transactionsPerBatch, func(*proof.Transaction) {})
+}
+
+// commitEditedStatements calls edit for each transaction just before its batch.
+func (ledger *coldLedger) commitEditedStatements(statement coldStatement, writeCount, writesPerTransaction, transactionsPerBatch int, edit func(*proof.Transaction)) {
 	var transactions []proof.Transaction
 	ledger.usedIDCount += writeCount
 	for ids := range slices.Chunk(ledger.ids[ledger.usedIDCount-writeCount:ledger.usedIDCount], writesPerTransaction) {
@@ -153,6 +162,9 @@ func (ledger *coldLedger) commitStatements(statement coldStatement, writeCount, 
 		transactions = append(transactions, replaytest.NewTransaction(2, ledger.NewBody(schema, writes...)))
 	}
 	for transactions := range slices.Chunk(transactions, transactionsPerBatch) {
+		for index := range transactions {
+			edit(&transactions[index])
+		}
 		for _, outcome := range ledger.AppendBatch(ledger.SignSubmission(ledger.GetReplica(2), transactions...)).Outcomes {
 			ledger.RequireCommitted(outcome)
 		}

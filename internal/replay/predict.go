@@ -10,6 +10,9 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
+// unusedPosition is the position of a transaction that is not ordered yet.
+const unusedPosition = 1 << 62
+
 // PredictAbort returns the outcome of transaction if its writes would abort in the next batch, whose time is now, or nil.
 // It changes nothing and is safe for concurrent use. It does not find a conflict that is the only reason for an abort.
 // dependsOnTime says that a nil outcome holds only for that value of now.
@@ -32,7 +35,6 @@ func PredictAbort(
 	header := proof.Header{FormatVersion: membership.FormatVersion, Height: snapshot.Height() + 1, Timestamp: now}
 	executor.store, executor.isPredicting = store, true
 	executor.beginReading(state.SpeculativeReader{Snapshot: snapshot}, snapshot.Catalog(), &Prepared{Batch: &proof.Batch{Header: header}, membership: membership})
-	const unusedPosition = 1 << 62
 	executor.beginChanges(unusedPosition)
 	maxWork := computeAllowance(len(transaction.Body)) + uint64(membership.Limits.MaxTransactionWorkBytes)
 	executor.party, executor.meter = &party, workMeter{allowance: maxWork, limit: maxWork, hasFullBudget: true}

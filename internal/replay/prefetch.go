@@ -9,6 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -21,29 +22,26 @@ type PartyWait struct {
 // rowRequester lists the keys that a batch names. Looking them up in groups, before the serial stage, saves that stage
 // time even in memory. The speculator covers all other reads. It affects no result, so it skips whatever is invalid.
 type rowRequester struct {
-	store      *state.Store
-	catalog    *catalog.Catalog
-	prefetcher *state.Prefetcher
-	plans      *insertPlans
-	keyBuffer  []byte
+	// store is nil if the absences of unique keys are of no use.
+	store   *state.Store
+	catalog *catalog.Catalog
+	sink    interface {
+		Request(id table.ID, key []byte, hint state.Hint)
+	}
+	plans     *insertPlans
+	keyBuffer []byte
 }
 
 // prefetchRows continues in the background if it must wait for the disk.
 func (replayer *Replayer) prefetchRows(prepared *Prepared) {
+	replayer.addWitnesses(prepared)
 	prepared.prefetcher = replayer.store.NewPrefetcher()
-	requester := rowRequester{store: replayer.store, catalog: prepared.assumedCatalog, prefetcher: prepared.prefetcher, plans: &replayer.insertPlans}
-	oldestSnapshot := proof.Height(replayer.oldestSnapshot.Load())
+	requester := rowRequester{store: replayer.store, catalog: prepared.assumedCatalog, sink: prepared.prefetcher, plans: &replayer.insertPlans}
+	rules, oldestSnapshot := prepared.Batch.Header.Rules(), proof.Height(replayer.oldestSnapshot.Load())
 	for i := range prepared.submissions {
 		submission := &prepared.submissions[i]
 		for j := range submission.bodies {
-			body := &submission.bodies[j]
-			requester.requestIdempotencyKey(&body.idempotencyKey)
-			requester.requestRows(body, body.SnapshotHeight < oldestSnapshot)
-			for _, command := range body.Commands {
-				if fence, isFence := command.(txbody.FenceIdempotencyKey); isFence && len(fence.Key) <= proof.MaxIdempotencyKeyBytes {
-					requester.requestIdempotencyKey(new(catalog.NewIdempotencyKey(submission.party.ID, fence.Key, prepared.Batch.Header.Rules().ExpiresIdempotencyKeys())))
-				}
-			}
+			requester.requestBody(&submission.bodies[j], submission.party.ID, rules, oldestSnapshot)
 		}
 		submission.requestCount = prepared.prefetcher.CountRequests()
 	}
@@ -96,6 +94,16 @@ func (prepared *Prepared) divideWait(duration time.Duration) (waits []PartyWait)
 	return waits
 }
 
+func (requester *rowRequester) requestBody(body *preparedBody, party proof.PartyID, rules format.Rules, oldestSnapshot proof.Height) {
+	requester.requestIdempotencyKey(&body.idempotencyKey)
+	requester.requestRows(body, body.SnapshotHeight < oldestSnapshot)
+	for _, command := range body.Commands {
+		if fence, isFence := command.(txbody.FenceIdempotencyKey); isFence && len(fence.Key) <= proof.MaxIdempotencyKeyBytes {
+			requester.requestIdempotencyKey(new(catalog.NewIdempotencyKey(party, fence.Key, rules.ExpiresIdempotencyKeys())))
+		}
+	}
+}
+
 func (requester *rowRequester) requestIdempotencyKey(key *catalog.IdempotencyKey) {
 	requester.requestRow(catalog.IdempotencyKeysID, key.PermanentRowKey, 0)
 	requester.requestRow(catalog.GetKeyBucketID(key.Day), key.BucketRowKey, 0)
@@ -118,7 +126,7 @@ func (requester *rowRequester) requestRows(body *preparedBody, isOld bool) {
 		for j := range body.Tables[i].Writes {
 			if derived := &derivedRows[j]; derived.schema != nil {
 				requester.requestParents(derived, body.Tables[i].Writes[j].Key)
-				if len(body.derivedRows) < 2*minRowsPerWorker { // precheckUniqueKeys uses several cores.
+				if requester.store != nil && len(body.derivedRows) < 2*minRowsPerWorker { // precheckUniqueKeys uses several cores.
 					derived.findAbsences(requester.store, body.Tables[i].Writes[j].Key)
 				}
 			}
@@ -174,7 +182,7 @@ func (requester *rowRequester) requestRow(id table.ID, key []byte, hint txbody.H
 	if index, hasHint := hint.GetIndex(); hasHint {
 		stateHint = state.HintVersion(index)
 	}
-	requester.prefetcher.Request(id, key, stateHint)
+	requester.sink.Request(id, key, stateHint)
 }
 
 func isValidKeyLength(key []byte) bool { return len(key) > 0 && len(key) <= table.MaxKeyLength }

@@ -119,14 +119,18 @@ func (replayer *Replayer) releaseBodies(prepared *Prepared) {
 		return
 	}
 	for _, decoder := range prepared.decoders {
-		decoder.Reset()
-		decoder.submissions.Reset()
-		decoder.bodies.Reset()
-		decoder.keyBytes, decoder.hasCommands = truncateScratch(decoder.keyBytes), false
-		decoder.derivedRows.Reset()
-		replayer.decoderPool.Put(decoder)
+		replayer.releaseDecoder(decoder)
 	}
 	prepared.submissions, prepared.decoders, prepared.prefetcher = nil, nil, nil
+}
+
+func (replayer *Replayer) releaseDecoder(decoder *bodyDecoder) {
+	decoder.Reset()
+	decoder.submissions.Reset()
+	decoder.bodies.Reset()
+	decoder.keyBytes, decoder.hasCommands = truncateScratch(decoder.keyBytes), false
+	decoder.derivedRows.Reset()
+	replayer.decoderPool.Put(decoder)
 }
 
 // prepareGroup prepares the submissions [start, end).

@@ -21,6 +21,7 @@ func (partyNode *Node) getMaxLocalBytes() uint64 {
 }
 
 func (partyNode *Node) registerOffloadMetrics() {
+	partyNode.registerWitnessMetrics()
 	runtime := partyNode.runtime
 	runtime.RegisterGauge("local_bytes", "Size of the data directory, if storage.max_local_mib is set.", func() float64 { return float64(runtime.Disk.GetUsedBytes()) })
 	runtime.RegisterCounter("written_objects_total", "Objects of versions that this node has written to the archive.", func() uint64 { return partyNode.State.GetOffloadCounts().Written })

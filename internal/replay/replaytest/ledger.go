@@ -4,6 +4,7 @@ package replaytest
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"testing"
 	"time"
@@ -142,6 +143,11 @@ func (ledger *Ledger) appendBatch(submissions []proof.Submission, change *proof.
 		ledger.options.OnBatch(batch, result)
 	}
 	return result
+}
+
+// BuildWitness returns the witness that an origin with Store would attach to transaction.
+func (ledger *Ledger) BuildWitness(transaction *proof.Transaction, maxBytes int) ([]byte, error) {
+	return ledger.replayer.BuildWitness(context.Background(), ledger.History.Latest(), ledger.Now, transaction, maxBytes)
 }
 
 // Ordered describes a transaction that is in the ledger.

@@ -82,6 +82,9 @@ func (r *replica) orderTransaction(ctx context.Context, request txn.CommitReques
 	if err := commit.Transaction.Validate(); err != nil {
 		return txn.CommitResult{}, err
 	}
+	if err := r.partyNode.AttachWitness(ctx, current.membership, current.timestamp, &commit.Transaction); err != nil {
+		return txn.CommitResult{}, err
+	}
 	commit.Hash = commit.Transaction.Hash()
 	scheduled.AnnounceHash(commit.Hash)
 	sender.updateTracker(func() { err = sender.tracker.Enqueue(commit) })

@@ -82,7 +82,7 @@ func (runs *BaseRuns) load(store *Store) error {
 	options := &store.options
 	runs.store, runs.storage = store, baserun.NewStorage(baserun.Options{
 		FS: store.disk.FS, Directory: options.FS.PathJoin(options.Directory, "base-runs"), Archive: options.Archive, OnRead: store.recordPageRead,
-		Fetch: options.FetchRunFrames, OnDamage: options.OnRunDamage,
+		Witnesses: &store.witnesses.cache, Fetch: options.FetchRunFrames, OnDamage: options.OnRunDamage,
 	})
 	runs.waitForArchive = store.WaitForArchive
 	descriptors, err := runs.readLists()

@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state/coldlog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
+	"github.com/vinterhall/vinterdb/internal/storage/state/witness"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/merkle"
@@ -20,12 +21,13 @@ import (
 // With Options.MaxLocalBytes, a table's versions pass through three states, which docs/internals/cold-storage.md describes:
 // local, offloaded to an object, and evicted from the local disk. This file has the objects of a table.
 
-func (store *Store) newColdLog() *coldlog.Log {
+func (store *Store) newColdLog(id table.ID) *coldlog.Log {
 	if store.options.Archive == nil {
 		return nil
 	}
 	return coldlog.NewLog(coldlog.Options{
 		Archive: store.options.Archive, HashPayload: hashVersionPayload, ListLargeValues: listLargeValues, OnFetch: store.disk.recordRemoteRead,
+		GetWitnessed: func(index uint64) []byte { return store.witnesses.cache.GetContent(witness.NewVersionID(id, index)) },
 	})
 }
 

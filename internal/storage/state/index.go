@@ -200,6 +200,9 @@ func (reader *versionReader) searchLSM(space lsm.Space, key []byte, hash uint32)
 	if store.lsm.IsKnownAbsent(space, key) {
 		return false, nil
 	}
+	if found, err := reader.readWitnessedVersion(key); found || err != nil {
+		return found, err
+	}
 	if index, found := store.hints.getHint(hash); found && index < store.Snapshot().VersionCount(reader.table.id) {
 		if found, _ := reader.followHint(key, index); found { // The error may concern another key.
 			return true, nil

@@ -47,6 +47,8 @@ type Iterator struct {
 	// rewindCount counts the entries with a later version until pastKeys is set.
 	rewindCount uint64
 	pastKeys    *pastKeyFilter
+	// witnessed is set for a scan of a WitnessReader.
+	witnessed *witnessedScan
 }
 
 // open scans the table as of height, at which it has counts.versionCount versions. It returns iterator, which must be unused.
@@ -79,7 +81,13 @@ func (iterator *Iterator) open(counts tableCounts, height proof.Height, schema *
 }
 
 // Next advances to the next row. After it returns false, check Err.
-func (iterator *Iterator) Next() bool { return iterator.advance(true) }
+func (iterator *Iterator) Next() bool {
+	isFound := iterator.advance(true)
+	if iterator.witnessed != nil {
+		iterator.witnessed.recordStep(iterator, isFound)
+	}
+	return isFound
+}
 
 // NextEntry is Next for a caller that needs only the index entry, which is valid until the iterator moves. It returns
 // nil at the end. It rarely reads the row, so Key, Row and Version are undefined afterwards.

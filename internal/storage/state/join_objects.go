@@ -46,7 +46,7 @@ func (joiner *joiner) countObjects(joined *joinedTable, liveBits *bitmap.Tree) (
 
 // readObject passes the versions at indexes to addVersion, and returns the encoded description of the part's object.
 func (part *tablePart) readObject(subtree coldlog.Subtree, indexes []uint64) (_ []byte, err error) {
-	log, ctx := part.joiner.store.newColdLog(), part.joiner.ctx
+	log, ctx := part.joiner.store.newColdLog(part.table.id), part.joiner.ctx
 	readVersions := func() (coldlog.Description, error) {
 		if len(indexes) == 0 {
 			return log.ReadDescription(ctx, subtree)

@@ -119,6 +119,7 @@ type Store struct {
 	format     storeFormat
 	boundaries boundaryTracker
 	baseRuns   BaseRuns
+	witnesses  witnessState
 
 	pruneMutex       notify.Mutex // Serializes pruning and repairs, which wait for peers. It is taken before syncMutex.
 	offloader        offloader

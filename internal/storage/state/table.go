@@ -116,7 +116,7 @@ func (store *Store) addTable(manifest tableManifest, pruning tablePruning) *tabl
 	added := &tableStore{
 		store:      store,
 		id:         id,
-		cold:       store.newColdLog(),
+		cold:       store.newColdLog(id),
 		sweptCount: pruning.sweptCount,
 		seed:       maphash.MakeSeed(),
 		nextIndex:  proof.VersionIndex(versionCount),

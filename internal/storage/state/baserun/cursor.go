@@ -18,7 +18,10 @@ type cursor struct {
 	readPage func(section *Section, page int) ([]byte, error)
 	// readsAhead is false if readPage does so itself.
 	readsAhead bool
-	selection  *sortedrun.Selection
+	// usesWitnesses allows partial pages. onLeaf, unless nil, receives each leaf that the cursor enters.
+	usesWitnesses bool
+	onLeaf        func(index int)
+	selection     *sortedrun.Selection
 
 	// leaves has the page at pageIndex, if its content is not nil. ordinal counts the entries of the leaf at leafIndex up to entry.
 	leaves                        pageLeaves
@@ -35,9 +38,23 @@ func (cursor *cursor) GetEntry() *sortedrun.Entry { return &cursor.entry }
 func (cursor *cursor) Err() error { return cursor.err }
 
 func (cursor *cursor) loadPage(page int) bool {
-	if cursor.err != nil || cursor.leaves.content != nil && cursor.pageIndex == page {
+	if cursor.err != nil || cursor.hasWholePage(page) {
 		return cursor.err == nil
+	} else if cursor.usesWitnesses {
+		if mask := cursor.section.findWitnessedLeaves(page); mask != 0 {
+			cursor.pageIndex = page
+			cursor.leaves.loadWitnessedLeaves(cursor.section, page, mask)
+			return true
+		}
 	}
+	return cursor.loadWholePage(page)
+}
+
+func (cursor *cursor) hasWholePage(page int) bool {
+	return cursor.leaves.content != nil && cursor.pageIndex == page && !cursor.leaves.isPartial
+}
+
+func (cursor *cursor) loadWholePage(page int) bool {
 	var content []byte
 	if content, cursor.err = cursor.readPage(cursor.section, page); cursor.err == nil {
 		cursor.pageIndex, cursor.err = page, cursor.leaves.split(content)
@@ -45,7 +62,14 @@ func (cursor *cursor) loadPage(page int) bool {
 	return cursor.err == nil
 }
 
+// enterLeaf replaces a partial page that lacks the leaf. If that fails, the leaf has no entries.
 func (cursor *cursor) enterLeaf(index int) {
+	if cursor.leaves.isPartial && len(cursor.leaves.getLeaf(index)) == 0 {
+		cursor.loadWholePage(cursor.pageIndex)
+	}
+	if cursor.onLeaf != nil {
+		cursor.onLeaf(index)
+	}
 	cursor.leafIndex, cursor.ordinal = index, 0
 	cursor.reader.Reset(cursor.leaves.getLeaf(index))
 }
@@ -94,11 +118,25 @@ func (cursor *cursor) moveBackward() bool {
 
 // findLeaf returns the last leaf whose first key is at most key, or the first leaf.
 func (leaves *pageLeaves) findLeaf(key []byte) int {
+	if leaves.isPartial {
+		return leaves.findPartialLeaf(key)
+	}
 	return sort.Search(leaves.count-1, func(index int) bool { return bytes.Compare(keyrun.GetFirstKey(leaves.getLeaf(index+1)), key) > 0 })
+}
+
+// completePage replaces a partial page unless its leaves enclose key.
+func (cursor *cursor) completePage(key []byte) bool {
+	if cursor.leaves.isPartial && !cursor.leaves.enclosesKey(key) {
+		return cursor.loadWholePage(cursor.pageIndex)
+	}
+	return true
 }
 
 // seekInPage moves to the page's first entry at or after key. Without one, it stops on the last entry.
 func (cursor *cursor) seekInPage(key []byte) bool {
+	if !cursor.completePage(key) {
+		return false
+	}
 	for cursor.enterLeaf(cursor.leaves.findLeaf(key)); cursor.moveForward(); {
 		if bytes.Compare(cursor.entry.Key, key) >= 0 {
 			return true

@@ -142,7 +142,7 @@ func (index *Index) NewReader() *Reader {
 	reader, sources := &Reader{cursors: make([]cursor, len(index.sections))}, make([]sortedrun.Source, len(index.sections))
 	readPage := reader.readPage
 	for ordinal, section := range index.sections {
-		reader.cursors[ordinal] = cursor{section: section, readPage: readPage, readsAhead: true}
+		reader.cursors[ordinal] = cursor{section: section, readPage: readPage, readsAhead: true, usesWitnesses: true}
 		sources[ordinal] = &reader.cursors[ordinal]
 	}
 	reader.merger = sortedrun.MergeSources(sources)
@@ -167,7 +167,7 @@ func (reader *Reader) prefetchPages(locate func(*Section) (page int, isNeeded bo
 	for index := range reader.cursors {
 		cursor := &reader.cursors[index]
 		page, isNeeded := locate(cursor.section)
-		if !isNeeded || cursor.leaves.content != nil && cursor.pageIndex == page {
+		if !isNeeded || cursor.hasWholePage(page) || cursor.section.findWitnessedLeaves(page) != 0 {
 			continue
 		} else if count++; count == 1 {
 			first, firstPage = cursor.section, page

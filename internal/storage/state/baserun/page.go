@@ -49,6 +49,8 @@ type pageLeaves struct {
 	content      []byte
 	starts, ends [leavesPerPage]uint32
 	count        int
+	// isPartial says that only the leaves from witnesses are not empty.
+	isPartial bool
 }
 
 func (leaves *pageLeaves) getLeaf(index int) []byte {
@@ -56,7 +58,7 @@ func (leaves *pageLeaves) getLeaf(index int) []byte {
 }
 
 func (leaves *pageLeaves) split(content []byte) error {
-	leaves.content, leaves.count = content, 0
+	leaves.content, leaves.count, leaves.isPartial = content, 0, false
 	for offset := 0; offset < len(content) || leaves.count == 0; leaves.count++ {
 		length, headerLength := binary.Uvarint(content[offset:])
 		if offset += headerLength; headerLength <= 0 || leaves.count == leavesPerPage || length == 0 || length > uint64(len(content)-offset) {

@@ -21,6 +21,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/internal/storage/state/witness"
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
 )
@@ -48,6 +49,8 @@ type Options struct {
 	// Directory holds the local files.
 	Directory string
 	Archive   *archive.Archive
+	// Witnesses, unless nil, has leaves that Run.VerifyLeaf has accepted.
+	Witnesses *witness.Cache
 	// OnRead, if set, receives the duration of each read of a page that was not cached.
 	OnRead func(time.Duration)
 	// Fetch is optional. OnDamage receives the error that starts the repair of an object.

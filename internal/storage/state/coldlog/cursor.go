@@ -32,9 +32,20 @@ type Cursor struct {
 	offset    int
 }
 
+func (cursor *Cursor) hasGroup(index uint64) bool {
+	return cursor.frame != nil && (cursor.nextIndex-1)/groupLength == index/groupLength
+}
+
 // ReadRecord returns the verified payload of a record below End. The payload is immutable and stays valid. Errors wrap
 // archive.ErrUnavailable or durable.ErrCorrupt.
 func (log *Log) ReadRecord(cursor *Cursor, index uint64, limits Limits) ([]byte, error) {
+	if !cursor.hasGroup(index) && log.options.GetWitnessed != nil {
+		if payload := log.options.GetWitnessed(index); limits.MaxLength > 0 && uint64(len(payload)) > limits.MaxLength {
+			return nil, ErrRecordTooLong
+		} else if len(payload) > 0 {
+			return payload, nil
+		}
+	}
 	for isRepeated := false; ; isRepeated = true {
 		stored, err := log.readEntry(cursor, index, limits.IsCacheOnly)
 		switch {
@@ -59,7 +70,7 @@ func (log *Log) ReadRecord(cursor *Cursor, index uint64, limits Limits) ([]byte,
 }
 
 func (log *Log) readEntry(cursor *Cursor, index uint64, isCacheOnly bool) (stored entry, err error) {
-	if cursor.frame == nil || (cursor.nextIndex-1)/groupLength != index/groupLength {
+	if !cursor.hasGroup(index) {
 		if cursor.frame, err = log.readGroup(index, isCacheOnly); err != nil {
 			return entry{}, err
 		}

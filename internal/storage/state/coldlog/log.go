@@ -20,6 +20,8 @@ type Options struct {
 	HashPayload func(payload []byte) merkle.Hash
 	// ListLargeValues returns the spans that other records may have too, in order. The record at sourceIndex may have some of them.
 	ListLargeValues func(payload []byte) (values []Span, sourceIndex uint64, hasSource bool)
+	// GetWitnessed, if set, returns an immutable payload that VerifyPath has accepted, or an empty one.
+	GetWitnessed func(index uint64) []byte
 	// OnFetch, if set, is called after a read that has waited for the archive.
 	OnFetch func()
 }

@@ -24,6 +24,8 @@ type baseSpace struct {
 	index *baserun.Index
 	// gaps last as long as the runs, because finding one reads the archive.
 	gaps *gapCache
+	// witnessedGaps are those that DB.ListBaseLeaves has shown to the other nodes.
+	witnessedGaps *gapCache
 	// skipsGaps is set for a space with random keys, whose lookups go to the filters at once.
 	skipsGaps bool
 	readers   sync.Pool
@@ -81,7 +83,7 @@ func (db *DB) SetBase(ctx context.Context, indexes map[Space]*baserun.Index) {
 	var searches errgroup.Group
 	searches.SetLimit(maxGapSearches)
 	for space, index := range indexes {
-		base := &baseSpace{index: index, gaps: newGapCache(), skipsGaps: db.hasRandomKeys(space)}
+		base := &baseSpace{index: index, gaps: newGapCache(), witnessedGaps: newGapCache(), skipsGaps: db.hasRandomKeys(space)}
 		if spaces[space] = base; base.skipsGaps {
 			continue
 		}

@@ -1,0 +1,143 @@
+package replay
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// A body with more than maxUndividedOperations reads and writes is divided into about maxWitnessParts parts, whose reads overlap.
+const maxUndividedOperations, maxWitnessParts = 16, 32
+
+// addWitnesses passes the witnesses of a batch to the store. They only fill caches.
+func (replayer *Replayer) addWitnesses(prepared *Prepared) {
+	var witnesses [][]byte
+	for i := range prepared.submissions {
+		submission := &prepared.submissions[i]
+		for j := range submission.bodies {
+			for _, attachment := range submission.Transactions[j].Attachments {
+				if attachment.Kind == proof.AttachmentWitness && attachment.Content != nil && submission.bodies[j].rejection == nil {
+					witnesses = append(witnesses, attachment.Content)
+				}
+			}
+		}
+	}
+	if len(witnesses) > 0 {
+		replayer.store.AddWitnesses(witnesses)
+	}
+}
+
+// witnessRun is one call of BuildWitness.
+type witnessRun struct {
+	replayer    *Replayer
+	builder     *state.WitnessBuilder
+	transaction *proof.Transaction
+	party       proof.Party
+	batch       proof.Batch
+	prepared    Prepared
+	body        preparedBody
+}
+
+// BuildWitness returns the cold data that other nodes will read when they replay transaction soon after now, in at most
+// maxBytes. It prefetches and stages the transaction on the newest snapshot with replay's own code, and records the reads.
+// An error means that this node cannot read that data either. It changes nothing and is safe for concurrent use.
+func (replayer *Replayer) BuildWitness(
+	ctx context.Context, membership *proof.Membership, now proof.Timestamp, transaction *proof.Transaction, maxBytes int,
+) ([]byte, error) {
+	builder, err := replayer.store.NewWitnessBuilder(ctx, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	snapshot, run := builder.GetSnapshot(), &witnessRun{replayer: replayer, builder: builder, transaction: transaction}
+	run.party, _ = membership.FindParty(transaction.Party)
+	run.batch.Header = proof.Header{FormatVersion: membership.FormatVersion, Height: snapshot.Height() + 1, Timestamp: now}
+	run.prepared = Prepared{Batch: &run.batch, membership: membership, assumedCatalog: snapshot.Catalog()}
+
+	decoder := replayer.decoderPool.Get().(*bodyDecoder)
+	defer replayer.releaseDecoder(decoder)
+	decoder.Rules = membership.Rules()
+	if run.body = prepareBody(transaction, &membership.Limits, &decoder.Decoder); run.body.rejection != nil {
+		return nil, nil
+	} else if len(transaction.IdempotencyKey) > 0 {
+		run.body.idempotencyKey = decoder.buildIdempotencyKey(transaction.Party, transaction.IdempotencyKey)
+	}
+	decoder.resolveBody(&run.body, snapshot.Catalog(), 1)
+	if readCount, writeCount := run.body.CountOperations(); readCount+writeCount <= maxUndividedOperations {
+		run.stagePart(&run.body)
+	} else {
+		var parts sync.WaitGroup
+		for _, part := range divideBody(&run.body, max(maxUndividedOperations/2, (readCount+writeCount)/maxWitnessParts)) {
+			parts.Go(func() { run.stagePart(&part) })
+		}
+		parts.Wait()
+	}
+	return builder.Finish()
+}
+
+// divideBody returns bodies with at most partLength reads or writes each. The first has the idempotency key and the commands.
+func divideBody(body *preparedBody, partLength int) []preparedBody {
+	parts, derivedRows := []preparedBody{{Body: txbody.Body{Commands: body.Commands}, idempotencyKey: body.idempotencyKey}}, body.derivedRows
+	addPart := func(access txbody.TableAccess) {
+		parts = append(parts, preparedBody{
+			Body: txbody.Body{SnapshotHeight: body.SnapshotHeight, Tables: []txbody.TableAccess{access}}, derivedRows: derivedRows[:len(access.Writes)],
+		})
+		derivedRows = derivedRows[len(access.Writes):]
+	}
+	for _, access := range body.Tables {
+		for reads := range slices.Chunk(access.Reads, partLength) {
+			addPart(txbody.TableAccess{ID: access.ID, SchemaVersion: access.SchemaVersion, Reads: reads})
+		}
+		for writes := range slices.Chunk(access.Writes, partLength) {
+			addPart(txbody.TableAccess{ID: access.ID, SchemaVersion: access.SchemaVersion, Writes: writes})
+		}
+	}
+	return parts
+}
+
+// witnessWorker has the reusable memory of stagePart.
+type witnessWorker struct {
+	executor  executor
+	reader    state.WitnessReader
+	requester rowRequester
+}
+
+var witnessWorkerPool = sync.Pool{New: func() any { return &witnessWorker{executor: executor{workerCount: 1}} }}
+
+func (run *witnessRun) stagePart(part *preparedBody) {
+	if run.builder.IsFinished() {
+		return
+	}
+	worker := witnessWorkerPool.Get().(*witnessWorker)
+	defer witnessWorkerPool.Put(worker)
+	worker.reader.Reset(run.builder)
+	defer worker.reader.Flush()
+	replayer, objects := run.replayer, run.prepared.assumedCatalog
+	worker.requester = rowRequester{catalog: objects, sink: &worker.reader, plans: &replayer.insertPlans, keyBuffer: worker.requester.keyBuffer}
+	worker.requester.requestBody(part, run.party.ID, run.batch.Header.Rules(), proof.Height(replayer.oldestSnapshot.Load()))
+	if len(part.Commands) > 0 || !canStageWrites(objects, &part.Body) {
+		return
+	}
+	executor := &worker.executor
+	executor.store = replayer.store
+	executor.beginReading(&worker.reader, objects, &run.prepared)
+	executor.beginChanges(unusedPosition)
+	maxWork := computeAllowance(len(run.transaction.Body)) + uint64(run.prepared.membership.Limits.MaxTransactionWorkBytes)/maxWitnessParts
+	executor.party, executor.meter = &run.party, workMeter{allowance: maxWork, limit: maxWork}
+	executor.cells.beginTransaction(run.transaction)
+	_, _ = executor.stageWrites(&part.Body, part.derivedRows) // Replay decides about an abort, and the builder has the errors of reads.
+	executor.discardChanges()
+}
+
+func canStageWrites(objects *catalog.Catalog, body *txbody.Body) bool {
+	for index := range body.Tables {
+		if access := &body.Tables[index]; len(access.Writes) > 0 && hasSchemaChanged(objects.GetTable(access.ID), access, body.SnapshotHeight) {
+			return false
+		}
+	}
+	return true
+}

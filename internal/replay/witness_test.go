@@ -1,0 +1,238 @@
+package replay_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
+	"github.com/vinterhall/vinterdb/internal/storage/state/witness"
+	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/keyrun"
+	"github.com/vinterhall/vinterdb/proof/table"
+)
+
+// monitoredArchive counts and fails the reads of one node's archive.
+type monitoredArchive struct {
+	*archive.Archive
+	readCount atomic.Int64
+	isDown    atomic.Bool
+}
+
+func (monitored *monitoredArchive) newOptions(t testing.TB, disk vfs.FS) state.Options {
+	monitored.Archive = statetest.OpenArchive(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind != errorfs.OpFileReadAt || !strings.HasSuffix(operation.Path, ".frames") || strings.Contains(operation.Path, "filters-") { // Filters load in the background.
+			return nil
+		} else if monitored.readCount.Add(1); monitored.isDown.Load() {
+			return errorfs.ErrInjected
+		}
+		return nil
+	})), "file:///bucket")
+	return state.Options{Directory: "state", FS: disk, Archive: monitored.Archive, ChunkBytes: 32 << 10, MaxLocalBytes: 16 << 20, BaseRunRole: state.BuildsBaseRuns}
+}
+
+// witnessLedger is an origin whose old rows and index entries are only in its archive.
+type witnessLedger struct {
+	*coldLedger
+	t       *testing.T
+	archive monitoredArchive
+}
+
+func newWitnessLedger(t *testing.T) *witnessLedger {
+	ledger := &witnessLedger{t: t}
+	ledger.coldLedger = newColdLedgerWithOptions(t, 16_000, strings.Repeat("x", 100), func(disk vfs.FS) state.Options { return ledger.archive.newOptions(t, disk) })
+	for id := int64(-1); id > -2100; id -= 700 { // These replace the conflict window, whose predecessors a start reads.
+		var writes []txbody.Write
+		for offset := range int64(700) {
+			writes = append(writes, insertItem(ledger.copies, id-offset, 0, ""))
+		}
+		ledger.CommitWrites(1, ledger.copies, writes...)
+	}
+	statetest.BuildBaseRuns(t, ledger.Store)
+	require.Greater(t, len(ledger.Store.BaseRuns().ListActive()), 3)
+	for isDone := false; !isDone; {
+		var err error
+		isDone, err = ledger.Store.Offload(t.Context(), state.OffloadOptions{IsUrgent: true})
+		require.NoError(t, err)
+	}
+	require.NoError(t, ledger.Store.Evict(ledger.Store.Height(), true))
+	ledger.restartNodes()
+	return ledger
+}
+
+// restartNodes empties the origin's caches, and lets replayElsewhere start from the current state.
+func (ledger *witnessLedger) restartNodes() {
+	ledger.Restart()
+	ledger.archive.ClearCache()
+	ledger.saveState(ledger.t)
+}
+
+func (ledger *witnessLedger) buildWitness(transaction *proof.Transaction) []byte {
+	content, err := ledger.BuildWitness(transaction, witness.MaxBytes)
+	require.NoError(ledger.t, err)
+	return content
+}
+
+func attachWitness(transaction *proof.Transaction, content []byte) {
+	if len(content) > 0 {
+		transaction.Attachments = []proof.Attachment{proof.NewAttachment(proof.AttachmentWitness, content)}
+	}
+}
+
+// replayElsewhere replays the batches since restartNodes on a copy of the state. It counts the reads of the archive after
+// warmUpCount batches, in which a node finds each table's largest key.
+func (ledger *witnessLedger) replayElsewhere(hasWitnesses bool, warmUpCount proof.Height) (_ *state.Store, readCount int64) {
+	t, monitored := ledger.t, new(monitoredArchive)
+	store := statetest.OpenWithOptions(t, monitored.newOptions(t, ledger.savedDisk.CrashClone(vfs.CrashCloneCfg{})))
+	replayer, err := replay.New(store, ledger.Genesis, replay.Options{})
+	require.NoError(t, err)
+	for _, lastHeight := range []proof.Height{store.Height() + warmUpCount, ledger.Store.Height()} {
+		monitored.ClearCache()
+		monitored.readCount.Store(0)
+		source := newBatchSource(ledger.Ledger, lastHeight)
+		require.NoError(t, replayer.Run(t.Context(), func(ctx context.Context, height proof.Height) (*proof.Batch, *proof.Membership, error) {
+			batch, membership, err := source(ctx, height)
+			if batch != nil && hasWitnesses {
+				batch = ledger.Batches[height-1]
+			}
+			return batch, membership, err
+		}, func(*proof.Batch, *replay.Result) error { return nil }))
+	}
+	readCount = monitored.readCount.Load()
+	expected, err := ledger.Store.ReadResultLeaf(ledger.Store.Height())
+	require.NoError(t, err)
+	actual, err := store.ReadResultLeaf(store.Height())
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+	return store, readCount
+}
+
+func TestWitnessesReplaceEveryReadOfTheArchive(t *testing.T) {
+	t.Parallel()
+	ledger := newWitnessLedger(t)
+	statements := append([]coldStatement{{"delete of an absent key", func(ledger *coldLedger, id int64) (*table.Schema, txbody.Write) {
+		return ledger.parent, txbody.Write{Kind: txbody.DeferredDelete, Key: append(encodeID(id), 1)}
+	}}}, coldStatements...)
+	for ordinal, statement := range statements {
+		for _, writesPerTransaction := range []int{1, 50}[:min(ordinal+1, 2)] { // The absent keys make the nodes load filters.
+			name, byteCount := fmt.Sprintf("%s, writesPerTransaction=%d", statement.name, writesPerTransaction), 0
+			edit := func(transaction *proof.Transaction) {
+				content := ledger.buildWitness(transaction)
+				attachWitness(transaction, content)
+				byteCount += len(content)
+			}
+			ledger.commitEditedStatements(statement, 1, 1, 1, edit)
+			ledger.commitEditedStatements(statement, 100, writesPerTransaction, 8, edit)
+			_, controlCount := ledger.replayElsewhere(false, 1)
+			_, readCount := ledger.replayElsewhere(true, 1)
+			t.Logf("%s: %d B per write, and %d reads without witnesses", name, byteCount/100, controlCount)
+			require.Greater(t, controlCount, int64(10), name)
+			require.Zero(t, readCount, name)
+			ledger.restartNodes()
+		}
+	}
+}
+
+func TestWitnessCoversAnOldIdempotencyKey(t *testing.T) {
+	t.Parallel()
+	ledger := newWitnessLedger(t)
+	newTransaction := func(number int) proof.Transaction {
+		transaction := replaytest.NewTransaction(2, ledger.NewBody(ledger.copies, insertItem(ledger.copies, int64(1+number), 0, strings.Repeat("x", 4000))))
+		transaction.IdempotencyKey = fmt.Append(nil, "key-", number*7919%1000)
+		return transaction
+	}
+	for number := range 600 {
+		ledger.RequireCommitted(ledger.CommitTransaction(newTransaction(number)).Outcome)
+	}
+	statetest.BuildBaseRuns(t, ledger.Store)
+	ledger.restartNodes()
+	for number := 999; number >= 0; number -= 20 {
+		transaction := newTransaction(number)
+		attachWitness(&transaction, ledger.buildWitness(&transaction))
+		require.Equal(t, number < 600, ledger.CommitTransaction(transaction).Outcome.Code == proof.OutcomeDuplicateRequest)
+	}
+	_, controlCount := ledger.replayElsewhere(false, 1)
+	_, readCount := ledger.replayElsewhere(true, 1)
+	require.Positive(t, controlCount)
+	require.Zero(t, readCount)
+}
+
+func TestOriginOmitsSharedEntriesKeepsItsLimitAndFailsDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	ledger := newWitnessLedger(t)
+	newTransaction := func(parentIDs ...int64) *proof.Transaction {
+		var writes []txbody.Write
+		for _, id := range parentIDs {
+			writes = append(writes, ledger.newItemWrite(ledger.child, txbody.Insert, id))
+		}
+		return new(replaytest.NewTransaction(2, ledger.NewBody(ledger.child, writes...)))
+	}
+	first := newTransaction(100)
+	attachWitness(first, ledger.buildWitness(first))
+	require.Len(t, first.Attachments, 1)
+	ledger.RequireCommitted(ledger.CommitTransaction(*first).Outcome)
+
+	truncated, err := ledger.BuildWitness(newTransaction(ledger.ids[:100]...), 2000)
+	require.NoError(t, err)
+	entries, err := witness.Decode(truncated)
+	require.NoError(t, err)
+	require.NotEmpty(t, entries)
+	require.LessOrEqual(t, len(truncated), 2000)
+
+	ledger.archive.ClearCache()
+	ledger.archive.isDown.Store(true)
+	require.Empty(t, ledger.buildWitness(newTransaction(100)))
+	_, err = ledger.BuildWitness(newTransaction(7001), witness.MaxBytes)
+	require.ErrorIs(t, err, archive.ErrUnavailable)
+}
+
+// A false ordinal verifies, because no tree covers it. So the base runs are compared too.
+func TestFalseWitnessesChangeNoResultAndNoBaseRun(t *testing.T) {
+	t.Parallel()
+	ledger, random := newWitnessLedger(t), rand.New(rand.NewPCG(3, 4))
+	falsifications := []func(entry *witness.Entry){
+		func(entry *witness.Entry) { entry.Content[0] = byte(random.IntN(16)) },
+		func(entry *witness.Entry) { entry.Content[random.IntN(len(entry.Content))] ^= 1 << random.IntN(8) },
+		func(entry *witness.Entry) { entry.Index += 1 << random.IntN(64) },
+		func(entry *witness.Entry) { entry.Section.Table += table.ID(random.IntN(3)) - 1 },
+		func(entry *witness.Entry) { entry.Span.LastBase += uint64(random.IntN(2)) },
+		func(entry *witness.Entry) { entry.Section.Kind = keyrun.SectionKind(random.IntN(4)) },
+		func(entry *witness.Entry) { entry.Path = entry.Path[:random.IntN(len(entry.Path)+1)] },
+		func(entry *witness.Entry) { entry.Content = nil },
+		func(entry *witness.Entry) { entry.Kind = witness.Kind(random.IntN(4)) },
+	}
+	for _, statement := range coldStatements {
+		ledger.commitEditedStatements(statement, 200, 1, 20, func(transaction *proof.Transaction) {
+			entries, err := witness.Decode(ledger.buildWitness(transaction))
+			require.NoError(t, err)
+			var content []byte
+			for _, entry := range entries {
+				if len(entry.Content) > 0 && random.IntN(3) > 0 {
+					falsifications[max(0, random.IntN(2*len(falsifications))-len(falsifications))](&entry)
+				}
+				content = entry.Append(content)
+			}
+			attachWitness(transaction, content)
+		})
+	}
+	ledger.CommitTransaction(proof.Transaction{Party: 1, Body: make([]byte, 1<<20)}) // This ends the base.
+	require.Greater(t, ledger.Store.GetWitnessCounts().IgnoredEntries, uint64(100))
+	control, _ := ledger.replayElsewhere(false, 0)
+	runCount := len(control.BaseRuns().ListBuilt())
+	statetest.BuildBaseRuns(t, control)
+	statetest.BuildBaseRuns(t, ledger.Store)
+	require.Greater(t, len(control.BaseRuns().ListBuilt()), runCount)
+	require.ElementsMatch(t, control.BaseRuns().ListBuilt(), ledger.Store.BaseRuns().ListBuilt())
+}
