@@ -149,19 +149,23 @@ func TestWitnessCoversAnOldIdempotencyKey(t *testing.T) {
 	t.Parallel()
 	ledger := newWitnessLedger(t)
 	newTransaction := func(number int) proof.Transaction {
-		transaction := replaytest.NewTransaction(2, ledger.NewBody(ledger.copies, insertItem(ledger.copies, int64(1+number), 0, strings.Repeat("x", 4000))))
-		transaction.IdempotencyKey = fmt.Append(nil, "key-", number*7919%1000)
+		transaction := replaytest.NewTransaction(2, ledger.NewBody(ledger.copies, insertItem(ledger.copies, int64(1+number), 0, strings.Repeat("x", 200))))
+		transaction.IdempotencyKey = fmt.Append(nil, "key-", number*7919%10_000)
 		return transaction
 	}
-	for number := range 600 {
-		ledger.RequireCommitted(ledger.CommitTransaction(newTransaction(number)).Outcome)
+	for first := 0; first < 6000; first += 100 {
+		var transactions []proof.Transaction
+		for number := first; number < first+100; number++ {
+			transactions = append(transactions, newTransaction(number))
+		}
+		ledger.AppendBatch(ledger.SignSubmission(ledger.GetReplica(2), transactions...))
 	}
 	statetest.BuildBaseRuns(t, ledger.Store)
 	ledger.restartNodes()
-	for number := 999; number >= 0; number -= 20 {
+	for number := 9999; number >= 0; number -= 170 {
 		transaction := newTransaction(number)
 		attachWitness(&transaction, ledger.buildWitness(&transaction))
-		require.Equal(t, number < 600, ledger.CommitTransaction(transaction).Outcome.Code == proof.OutcomeDuplicateRequest)
+		require.Equal(t, number < 6000, ledger.CommitTransaction(transaction).Outcome.Code == proof.OutcomeDuplicateRequest)
 	}
 	_, controlCount := ledger.replayElsewhere(false, 1)
 	_, readCount := ledger.replayElsewhere(true, 1)
