@@ -164,12 +164,15 @@ func needsRewrite(current, target *table.Schema) bool {
 // needsScan reports whether target has an index or a constraint that the stored rows may lack.
 func needsScan(current, target *table.Schema) bool {
 	return len(listNewIndexes(current, target)) > 0 || len(listNewForeignKeys(current, target)) > 0 ||
-		len(listNewNotNullOrdinals(current, target)) > 0 ||
-		slices.ContainsFunc(target.Checks, func(check table.Check) bool {
-			return !check.NotEnforced && !slices.ContainsFunc(current.Checks, func(existing table.Check) bool {
-				return !existing.NotEnforced && bytes.Equal(existing.Expression, check.Expression)
-			})
+		len(listNewNotNullOrdinals(current, target)) > 0 || hasNewChecks(current, target)
+}
+
+func hasNewChecks(current, target *table.Schema) bool {
+	return slices.ContainsFunc(target.Checks, func(check table.Check) bool {
+		return !check.NotEnforced && !slices.ContainsFunc(current.Checks, func(existing table.Check) bool {
+			return !existing.NotEnforced && bytes.Equal(existing.Expression, check.Expression)
 		})
+	})
 }
 
 // listNewIndexes returns the secondary indexes that a job must build.

@@ -216,15 +216,16 @@ func (executor *executor) putVersions() error {
 			continue
 		}
 		id, indexingSchema := change.schema.ID, change.schema
+		var job *catalog.Job
 		if change.table != nil {
-			if executor.catalog.HasJobs() {
-				indexingSchema = executor.catalog.GetIndexingSchema(id, change.key)
+			if job = executor.catalog.GetJob(id); job != nil {
+				indexingSchema = executor.catalog.GetIndexingSchema(id, change.key, catalog.NewVersion)
 			} else if !executor.entries.hasMovedEntry(change) {
 				indexingSchema = nil
 			}
 		}
 		executor.storedBytes += uint64(storedBytesPerVersion + len(change.key) + executor.countWrittenBytes(change))
-		write := state.Write{Key: change.key, Data: change.newRow, Position: executor.position, Columns: change.columns, HashesLargeValues: executor.rules.HashesLargeValues()}
+		write := state.Write{Key: change.key, Data: change.newRow, Position: executor.position, Columns: change.columns, HashesLargeValues: executor.rules.HashesLargeValues(), Job: job}
 		if change.derived != nil && change.derived.schema == indexingSchema {
 			write.Entries = change.derived.entries
 		}

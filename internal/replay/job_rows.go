@@ -18,6 +18,10 @@ type jobPlan struct {
 	newNotNullOrdinals []int
 	// lookupCount is the number of new unique and foreign keys.
 	lookupCount int
+	// newIndexSchema is Target with only newIndexes, from which entries are derived. It is nil if a row is checked against
+	// all of Target, as in a rewrite and in key order.
+	newIndexSchema *table.Schema
+	hasNewChecks   bool
 }
 
 func newJobPlan(current *table.Schema, job *catalog.Job) *jobPlan {
@@ -30,6 +34,10 @@ func newJobPlan(current *table.Schema, job *catalog.Job) *jobPlan {
 		if index.Unique {
 			plan.lookupCount++
 		}
+	}
+	if _, hasSpan := job.GetVersionSpan(); hasSpan && !job.IsRewrite() {
+		plan.newIndexSchema, plan.hasNewChecks = new(*job.Target), hasNewChecks(current, job.Target)
+		plan.newIndexSchema.Indexes = slices.DeleteFunc(slices.Clone(job.Target.Indexes), func(index table.Index) bool { return current.GetIndex(index.ID) != nil })
 	}
 	return plan
 }
@@ -62,8 +70,8 @@ func appendUnique(plans []*jobPlan, plan *jobPlan) []*jobPlan {
 	return append(plans, plan)
 }
 
-// maintainJobs applies the staged changes of a valid transaction to the rows that jobs have already
-// passed. A change that violates a job's target ends the job, not the transaction: the target is not in
+// maintainJobs applies the staged changes of a valid transaction to the rows that no later step
+// visits. A change that violates a job's target ends the job, not the transaction: the target is not in
 // force yet.
 func (executor *executor) maintainJobs() error {
 	if !executor.catalog.HasJobs() {
@@ -96,9 +104,18 @@ func (executor *executor) maintainJob(plan *jobPlan, staged []rowChange) error {
 	}
 	var changes []rowChange
 	for _, change := range staged {
-		if change.schema.ID == plan.Table && plan.HasProcessed(change.key) {
-			changes = append(changes, change)
+		if change.schema.ID != plan.Table || !plan.HasProcessed(change.key, catalog.NewVersion) {
+			continue
 		}
+		if change.oldRow != nil {
+			old, _, err := executor.reader.Get(plan.Table, change.key)
+			if err != nil {
+				return err
+			} else if !plan.HasProcessed(change.key, old.Index) {
+				change.oldRow, change.columns = nil, table.AllColumns
+			}
+		}
+		changes = append(changes, change)
 	}
 	// All old copies go first, because a new primary key may pass from one row to another.
 	for i := range changes {
@@ -162,6 +179,9 @@ func (executor *executor) migrateRow(plan *jobPlan, change *rowChange) (err erro
 	if err := executor.checkNotNull(change, plan.newNotNullOrdinals); err != nil {
 		return err
 	}
+	if plan.newIndexSchema != nil {
+		return executor.checkAdditions(plan, change)
+	}
 	if err := executor.checkRow(change); err != nil {
 		return err
 	}
@@ -180,6 +200,22 @@ func (executor *executor) migrateRow(plan *jobPlan, change *rowChange) (err erro
 		return executor.chargeWork(workPerCopiedRow)
 	}
 	return nil
+}
+
+// checkAdditions skips the constraints and indexes that the current schema has too.
+func (executor *executor) checkAdditions(plan *jobPlan, change *rowChange) (err error) {
+	if plan.hasNewChecks {
+		err = executor.checkRow(change)
+	} else {
+		err = executor.chargeWork(executor.countWrittenBytes(change))
+	}
+	if err != nil {
+		return err
+	}
+	change.schema = plan.newIndexSchema
+	err = executor.deriveEntries(change, false, 0)
+	change.schema = plan.Target
+	return err
 }
 
 func (executor *executor) checkNotNull(change *rowChange, ordinals []int) error {

@@ -27,6 +27,14 @@ const (
 	// maxStepWork ends a step before SchemaStepRows if the rows are large.
 	maxStepWork            = 8 << 20
 	stepWorkPerMicrosecond = 256
+
+	// In version order, a step has at most maxSharedStepRows rows if transactions wait for it. It passes at most
+	// versionsPerStepRow versions for each row that it may have, and versionsPerWork of them for a unit of work.
+	maxSharedStepRows                   = 2048
+	versionsPerStepRow, versionsPerWork = 1024, 16
+	// The first step on a table with more than maxUnprefetchedVersions versions visits none, and lasts prefetchTime.
+	maxUnprefetchedVersions = 1 << 16
+	prefetchTime            = 250 * time.Millisecond
 )
 
 func compareStepTimes(left, right *catalog.Job) int {
@@ -77,8 +85,21 @@ func (executor *executor) stageStep(job *catalog.Job) error {
 	if err := executor.checkStorageQuota(job.Party); err != nil {
 		return err
 	}
+	if len(job.Cursor) == 0 && executor.rules.VisitsRowsInVersionOrder() {
+		span := catalog.VersionSpan{End: executor.writer.VersionCount(job.Table)}
+		if job.Cursor = span.EncodeCursor(); span.End > maxUnprefetchedVersions {
+			executor.store.PrefetchJob(job)
+			job.StepTime = executor.header.Timestamp.Add(prefetchTime)
+			return executor.stageSystemRow(job.EncodeRow())
+		}
+	}
 	plan := newJobPlan(executor.catalog.GetSchema(job.Table), job)
-	rows, nextKey, err := executor.readStepRows(job)
+	span, hasSpan := job.GetVersionSpan()
+	readRows := executor.readRowsByKey
+	if hasSpan {
+		readRows = executor.readRowsByVersion
+	}
+	rows, nextCursor, err := readRows(job)
 	if err != nil {
 		return err
 	}
@@ -88,7 +109,9 @@ func (executor *executor) stageStep(job *catalog.Job) error {
 	for index, row := range rows {
 		executor.progress.index = index
 		if executor.meter.used >= maxStepWork {
-			nextKey = row.Key
+			if nextCursor = row.Key; hasSpan {
+				nextCursor = catalog.VersionSpan{Next: row.Index, End: span.End}.EncodeCursor()
+			}
 			break
 		}
 		changes = append(changes, rowChange{key: row.Key, newRow: row.Data, columns: table.AllColumns})
@@ -98,23 +121,76 @@ func (executor *executor) stageStep(job *catalog.Job) error {
 		// The lookups of checkTargetKeys count toward the step before they happen.
 		executor.meter.used += uint64(workPerScan * plan.lookupCount)
 	}
-	if err := executor.backfillIndexes(plan, rows[:len(changes)]); err != nil {
+	if err := executor.indexStepRows(plan, rows[:len(changes)], changes); err != nil {
 		return err
 	}
-	if err := executor.checkTargetKeys(plan, changes); err != nil {
-		return err
-	}
-	job.Cursor, job.RowCount = nextKey, job.RowCount+uint64(len(changes))
+	job.Cursor, job.RowCount = nextCursor, job.RowCount+uint64(len(changes))
 	job.StepTime = executor.header.Timestamp + proof.Timestamp(executor.meter.used/stepWorkPerMicrosecond)
-	if nextKey != nil {
+	if nextCursor != nil {
 		return executor.stageSystemRow(job.EncodeRow())
 	}
 	return executor.completeJob(job)
 }
 
-// readStepRows returns the next rows, and the key after them or nil at the end of the table. Deleted keys
+// indexStepRows checks the keys of migrated rows and backfills them. In version order the checks come first, so that
+// filters answer the lookups in a new unique index.
+func (executor *executor) indexStepRows(plan *jobPlan, rows []state.Row, changes []rowChange) error {
+	if plan.newIndexSchema == nil {
+		if err := executor.backfillIndexes(plan, rows); err != nil {
+			return err
+		}
+		return executor.checkTargetKeys(plan, changes)
+	}
+	for _, index := range plan.newIndexes {
+		if !index.Unique {
+			continue
+		}
+		prefix := newFullPrefix(plan.Target, index)
+		values := executor.prefixes.addValues(prefix)
+		for i := range changes {
+			if value, err := executor.encodeNewPrefix(prefix, &changes[i]); err != nil {
+				return err
+			} else if value != nil {
+				values.addValue(value, nil)
+			}
+		}
+	}
+	if err := executor.checkTargetKeys(plan, changes); err != nil {
+		return err
+	}
+	return executor.backfillIndexes(plan, rows)
+}
+
+// readRowsByVersion returns the next rows, and the cursor after them or nil at the end of the job's span. Tombstones count toward the step's size.
+func (executor *executor) readRowsByVersion(job *catalog.Job) (rows []state.Row, nextCursor []byte, err error) {
+	span, _ := job.GetVersionSpan()
+	maxRowCount := min(executor.membership.Limits.SchemaStepRows, format.MaxStepRows)
+	if executor.header.TransactionCount > 0 {
+		maxRowCount = min(maxRowCount, maxSharedStepRows)
+	}
+	next := min(span.Next+proof.VersionIndex(maxRowCount*versionsPerStepRow), span.End)
+	rows = make([]state.Row, 0, min(maxRowCount, int(next-span.Next)))
+	rowCount, byteCount := 0, 0
+	err = executor.writer.VisitJobRows(job, span, next, func(row state.Row) bool {
+		if rowCount == maxRowCount || byteCount >= maxStepWork {
+			next = row.Index
+			return false
+		}
+		if rowCount, byteCount = rowCount+1, byteCount+len(row.Data); row.Data != nil {
+			rows = append(rows, row)
+		}
+		return true
+	})
+	executor.meter.used += uint64(rowCount*workPerLookup) + uint64(next-span.Next)/versionsPerWork
+	if span.Next = next; next < span.End {
+		nextCursor = span.EncodeCursor()
+	}
+	return rows, nextCursor, err
+}
+
+// readRowsByKey returns the next rows, and the key after them or nil at the end of the table. Deleted keys
 // count toward the step's size, because skipping them takes time too.
-func (executor *executor) readStepRows(job *catalog.Job) (rows []state.Row, nextKey []byte, err error) {
+func (executor *executor) readRowsByKey(job *catalog.Job) (rows []state.Row, nextKey []byte, err error) {
 	versions := executor.writer.ScanVersions(job.Table, state.Range{Lower: job.Cursor})
 	defer versions.Close()
 	maxKeyCount := executor.membership.Limits.SchemaStepRows

@@ -88,10 +88,12 @@ func TestAlterTableUnderLoadKeepsEveryWrite(t *testing.T) {
 			func(row []table.Value) []table.Value { return append(row, table.NewInt(7)) },
 		},
 	} {
-		for seed := range max(1, *seedCount/3) {
+		for seed := range 3 * max(1, *seedCount/3) {
 			t.Run(fmt.Sprint(name, " seed=", seed), func(t *testing.T) {
 				const rowCount = 100
-				ledger, random := newJobLedger(t, rowCount), rand.New(rand.NewPCG(seed, 0))
+				// Format version 3 visits the rows in key order, also after an activation during the job.
+				initialVersion, isActivated := []uint32{4, 3, 3}[seed%3], seed%3 == 2
+				ledger, random := newVersionedJobLedger(t, initialVersion, rowCount), rand.New(rand.NewPCG(seed, 0))
 				finishAlter(t, ledger, startAlter(t, ledger, "items", func(schema *table.Schema) {
 					schema.AddIndex(table.Index{Name: "by_label", Columns: []table.ColumnID{labelColumn}})
 				}))
@@ -113,8 +115,15 @@ func TestAlterTableUnderLoadKeepsEveryWrite(t *testing.T) {
 					if random.IntN(8) == 0 {
 						ledger.Restart()
 					}
+					if isActivated && stepCount == 5 {
+						ledger.ActivateFormat(4)
+					}
 				}
-				require.GreaterOrEqual(t, stepCount, rowCount/stepRows)
+				minStepCount := rowCount / stepRows
+				if initialVersion == 4 {
+					minStepCount /= 3 // A step skips the rows that were written since the first one.
+				}
+				require.GreaterOrEqual(t, stepCount, minStepCount)
 				require.Equal(t, proof.OutcomeCommitted, finishAlter(t, ledger, position).Code)
 
 				var expected [][]table.Value

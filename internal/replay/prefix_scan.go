@@ -79,7 +79,7 @@ type prefixCursor struct {
 }
 
 func (cursor *prefixCursor) isUniqueKey(prefix indexPrefix) bool {
-	return cursor.gaps != nil && prefix.index.ID != table.PrimaryIndex && prefix.index.Unique && prefix.columnCount == len(prefix.index.Columns)
+	return prefix.index.ID != table.PrimaryIndex && prefix.index.Unique && prefix.columnCount == len(prefix.index.Columns)
 }
 
 // excludesUniqueKey is true if the cursor's range is one key of a unique index, and is empty without a scan.
@@ -90,6 +90,11 @@ func (cursor *prefixCursor) excludesUniqueKey(prefix indexPrefix) (bool, error) 
 	sought := indexGap{cursor.schema.ID, prefix.index.ID, cursor.unread.Lower, cursor.unread.Upper}
 	if location := cursor.executor.writer.LocateUniqueKey(cursor.schema, prefix.index, sought.lower, cursor.executor.absenceHeight); location != state.PossiblyOnDisk {
 		return location == state.Absent, nil
+	}
+	if cursor.gaps == nil {
+		defer cursor.executor.reportStall(cursor.executor.store.StartStallTimer())
+		isFound, err := cursor.executor.writer.SeekUniqueKey(sought.table, prefix.index, sought.lower)
+		return !isFound, err
 	}
 	if gap, isFound := cursor.gaps.findGap(sought.table, sought.index, sought.lower); isFound && bytes.Compare(gap.lower, sought.upper) < 0 {
 		return false, nil // Only a scan skips the removed entries.

@@ -17,3 +17,6 @@ func (rules Rules) LimitsGrownRows() bool { return rules.Version() >= 3 }
 
 // RoundsConvertedDates reports whether a column's conversion to DATE rounds to a second before it drops the time.
 func (rules Rules) RoundsConvertedDates() bool { return rules.Version() >= 3 }
+
+// VisitsRowsInVersionOrder reports whether a schema job that has had no step follows the table's version log instead of its primary index.
+func (rules Rules) VisitsRowsInVersionOrder() bool { return rules.Version() >= 4 }

@@ -186,10 +186,10 @@ func (catalog *Catalog) ListJobs() []*Job {
 }
 
 // GetIndexingSchema returns a schema whose secondary indexes are exactly those that have an entry for the
-// row at key: the table's own, and those that a job has already built for that row. It also knows the
+// live version of key, which is at index: the table's own, and those that a job has already built for that row. It also knows the
 // table that a rewrite is filling.
-func (catalog *Catalog) GetIndexingSchema(id table.ID, key []byte) *table.Schema {
-	if job := catalog.jobs[id]; job != nil && !job.IsRewrite() && job.HasProcessed(key) {
+func (catalog *Catalog) GetIndexingSchema(id table.ID, key []byte, index proof.VersionIndex) *table.Schema {
+	if job := catalog.jobs[id]; job != nil && !job.IsRewrite() && job.HasProcessed(key, index) {
 		return job.Working
 	}
 	if schema := catalog.GetSchema(id); schema != nil {

@@ -83,9 +83,9 @@ func TestLookups(t *testing.T) {
 	require.Nil(t, current.GetTable(SequencesID))
 	require.Equal(t, 2, current.CountObjectsByOwner()[1])
 
-	require.Len(t, current.GetIndexingSchema(64, []byte{4}).Indexes, 1)
-	require.Empty(t, current.GetIndexingSchema(64, []byte{5}).Indexes)
-	require.Same(t, current.FindJob(10).Target, current.GetIndexingSchema(66, nil))
+	require.Len(t, current.GetIndexingSchema(64, []byte{4}, 0).Indexes, 1)
+	require.Empty(t, current.GetIndexingSchema(64, []byte{5}, 0).Indexes)
+	require.Same(t, current.FindJob(10).Target, current.GetIndexingSchema(66, nil, 0))
 }
 
 func FuzzWithRow(f *testing.F) {

@@ -2,7 +2,9 @@ package catalog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/proof"
@@ -19,7 +21,7 @@ type Job struct {
 	// Position and Party are those of the transaction that started the job.
 	Position proof.Position
 	Party    proof.PartyID
-	// Cursor is the primary key at which the next step starts. All rows below it satisfy Target.
+	// Cursor is empty before the first step. Then it is a VersionSpan, or the primary key at which the next step starts.
 	Cursor   []byte
 	RowCount uint64
 	// StepTime is the ledger time at which the last step ends, or 0 before the first.
@@ -28,13 +30,43 @@ type Job struct {
 	// Working has the columns and indexes of both the current schema and Target. The catalog derives it,
 	// except for a rewrite.
 	Working *table.Schema
+	// Current is the table's schema. The catalog derives it with Working.
+	Current *table.Schema
 }
+
+// VersionSpan is the versions [Next, End) that a job in version order has yet to visit. End is the length of the table's log
+// at the first step. A later version is processed by its write.
+type VersionSpan struct{ Next, End proof.VersionIndex }
+
+// versionSpanTag starts no primary key.
+const versionSpanTag, versionSpanLength = 0xff, 17
+
+// EncodeCursor returns the Cursor of a job.
+func (span VersionSpan) EncodeCursor() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{versionSpanTag}, uint64(span.Next)), uint64(span.End))
+}
+
+// GetVersionSpan decodes Cursor. hasSpan is false before the first step, and for a job in key order.
+func (job *Job) GetVersionSpan() (_ VersionSpan, hasSpan bool) {
+	if len(job.Cursor) != versionSpanLength || job.Cursor[0] != versionSpanTag {
+		return VersionSpan{}, false
+	}
+	return VersionSpan{proof.VersionIndex(binary.BigEndian.Uint64(job.Cursor[1:])), proof.VersionIndex(binary.BigEndian.Uint64(job.Cursor[9:]))}, true
+}
+
+// NewVersion stands for the index of a version that is being written.
+const NewVersion = proof.VersionIndex(math.MaxUint64)
 
 // IsRewrite reports whether the job copies the rows into a new table.
 func (job *Job) IsRewrite() bool { return job.Target.ID != job.Table }
 
-// HasProcessed reports whether the job has passed the row at key.
-func (job *Job) HasProcessed(key []byte) bool { return bytes.Compare(key, job.Cursor) < 0 }
+// HasProcessed reports whether the live version of key, which is at index, satisfies Target and has its new entries or its copy.
+func (job *Job) HasProcessed(key []byte, index proof.VersionIndex) bool {
+	if span, hasSpan := job.GetVersionSpan(); hasSpan {
+		return index < span.Next || index >= span.End
+	}
+	return bytes.Compare(key, job.Cursor) < 0
+}
 
 // EncodeRow returns the job's row of Jobs.
 func (job *Job) EncodeRow() Row {

@@ -192,6 +192,7 @@ func (catalog *Catalog) addJob(values rowValues) (err error) {
 		return fmt.Errorf("job refers to unknown table ID %d", job.Table)
 	}
 	if !job.IsRewrite() {
+		job.Current = current.Schema
 		job.Working, err = BuildWorkingSchema(current.Schema, job.Target)
 		if err != nil {
 			return err

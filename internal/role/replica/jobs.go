@@ -17,7 +17,8 @@ const (
 )
 
 // driveSchemaJobs advances index builds and validations, each step of which needs a batch with an
-// empty submission. The party that started a job drives it; the others take over if batches stop.
+// empty submission. The party that started a job drives it; the others take over if batches stop. A node
+// requests no step whose rows it still waits for.
 func (r *replica) driveSchemaJobs(ctx context.Context) error {
 	takeoverDelay := jobTakeoverDelay + rand.N(jobTakeoverDelay)
 	isOwnJob := func(job *catalog.Job) bool { return job.Party == r.Party() }
@@ -32,7 +33,11 @@ func (r *replica) driveSchemaJobs(ctx context.Context) error {
 		} else {
 			isDriving = false
 		}
-		if current := r.applied.Load(); isDriving && !r.isStale(current) {
+		isWaiting := slices.ContainsFunc(jobs, func(job *catalog.Job) bool { return !r.Store().PrefetchJob(job) })
+		if isWaiting {
+			timeout = time.After(jobPollInterval)
+		}
+		if current := r.applied.Load(); isDriving && !isWaiting && !r.isStale(current) {
 			// A request before the step is due has no effect. The ledger's clock has run at least since the
 			// newest batch was applied, which limits the delay if the local clock is behind.
 			dueTime := replay.ComputeStepTime(jobs, true).Time()

@@ -185,37 +185,64 @@ func (archive *Archive) PrefetchFrames(object *Object, first, count int) {
 	default:
 		return
 	}
-	loads, end := make([]*cacheLoad, count), first
-	for ordinal := range loads {
-		if loads[ordinal] = archive.frames.startLoad(frameKey{object.Name, first + ordinal}); loads[ordinal] != nil {
-			end = first + ordinal + 1
-		}
-	}
-	for first < end && loads[0] == nil {
-		first, loads = first+1, loads[1:]
-	}
-	if first == end {
+	first, loads := archive.startLoads(object, first, count)
+	if len(loads) == 0 {
 		<-archive.prefetchSlots
 		return
 	}
 	go func() {
 		defer func() { <-archive.prefetchSlots }()
-		err := archive.ReadFrames(archive.lifetime, object, first, end-first, func(_ int, content []byte) error {
-			if loads[0] != nil {
-				archive.frames.finishLoad(loads[0], bytes.Clone(content), nil)
-			}
-			loads = loads[1:]
-			return nil
-		})
-		if !errors.Is(err, ErrUnavailable) {
-			err = errLoadAbandoned // The damage may concern only one of the frames.
-		}
-		for _, load := range loads {
-			if load != nil {
-				archive.frames.finishLoad(load, nil, err)
-			}
-		}
+		_, _ = archive.finishLoads(object, first, loads) // ReadFrame reports the error.
 	}()
+}
+
+// LoadFrames is PrefetchFrames that always reads, and waits for that. It returns the average size of the frames that it has read, or 0.
+func (archive *Archive) LoadFrames(object *Object, first, count int) (averageBytes int, _ error) {
+	first, loads := archive.startLoads(object, first, count)
+	if len(loads) == 0 {
+		return 0, nil
+	}
+	byteCount, err := archive.finishLoads(object, first, loads)
+	return byteCount / len(loads), err
+}
+
+// GetCacheBytes returns the capacity of the frame cache.
+func (archive *Archive) GetCacheBytes() int {
+	return int(archive.frames.shards[0].maxBytes) * cacheShardCount
+}
+
+// startLoads returns a load for each frame from loadedFirst on, or nil for one that is cached or being loaded. The first and last are not nil.
+func (archive *Archive) startLoads(object *Object, first, count int) (loadedFirst int, _ []*cacheLoad) {
+	loads, loadCount := make([]*cacheLoad, count), 0
+	for ordinal := range loads {
+		if loads[ordinal] = archive.frames.startLoad(frameKey{object.Name, first + ordinal}); loads[ordinal] != nil {
+			loadCount = ordinal + 1
+		}
+	}
+	for loads = loads[:loadCount]; len(loads) > 0 && loads[0] == nil; {
+		first, loads = first+1, loads[1:]
+	}
+	return first, loads
+}
+
+func (archive *Archive) finishLoads(object *Object, first int, loads []*cacheLoad) (byteCount int, _ error) {
+	err := archive.ReadFrames(archive.lifetime, object, first, len(loads), func(_ int, content []byte) error {
+		if loads[0] != nil {
+			archive.frames.finishLoad(loads[0], bytes.Clone(content), nil)
+		}
+		loads, byteCount = loads[1:], byteCount+len(content)
+		return nil
+	})
+	loadErr := err
+	if !errors.Is(err, ErrUnavailable) {
+		loadErr = errLoadAbandoned // The damage may concern only one of the frames.
+	}
+	for _, load := range loads {
+		if load != nil {
+			archive.frames.finishLoad(load, nil, loadErr)
+		}
+	}
+	return byteCount, err
 }
 
 // ReadFrames passes count verified frames to visit, in order, and neither consults nor fills the cache. It reads ahead with

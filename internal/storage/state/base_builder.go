@@ -161,7 +161,7 @@ func (builder *baseBuilder) describeSection(id keyrun.BaseSectionID) (_ baserun.
 	} else if id.Index == table.PrimaryIndex {
 		return baserun.WholeKeys, true
 	}
-	if schema := builder.after.GetIndexingSchema(id.Table, nil); schema != nil {
+	if schema := builder.after.GetIndexingSchema(id.Table, nil, catalog.NewVersion); schema != nil {
 		if index := schema.GetIndex(id.Index); index != nil && index.Unique && id.Kind == keyrun.KindCurrent {
 			return baserun.FilterValues(len(index.Columns)), true
 		} else if index != nil {

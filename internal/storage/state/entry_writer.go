@@ -98,7 +98,8 @@ func (writer *entryWriter) putSecondaryEntries(writes []queuedWrite, shard, shar
 func (writer *entryWriter) updateSecondaryIndex(write *queuedWrite, index *table.Index) (err error) {
 	version := &write.version
 	writer.oldEntry, writer.newEntry = writer.oldEntry[:0], writer.newEntry[:0]
-	if write.oldRow != nil {
+	hasOldEntry := write.oldRow != nil && (write.oldSchema == nil || write.oldSchema.GetIndex(index.ID) != nil)
+	if hasOldEntry {
 		writer.oldEntry, err = write.schema.AppendIndexEntry(writer.oldEntry, index, version.Key, write.oldRow)
 	}
 	if !version.IsTombstone && err == nil {
@@ -107,7 +108,7 @@ func (writer *entryWriter) updateSecondaryIndex(write *queuedWrite, index *table
 	if err != nil || bytes.Equal(writer.oldEntry, writer.newEntry) {
 		return err
 	}
-	if write.oldRow != nil {
+	if hasOldEntry {
 		writer.putSecondaryEntry(index, writer.oldEntry, len(version.Key), overlay.Entry{Version: uint64(version.Index), IsDead: true})
 	}
 	if !version.IsTombstone {

@@ -263,7 +263,7 @@ func (part *tablePart) addVersion(index uint64, payload []byte) error {
 func (part *tablePart) addRow(version *proof.Version, index uint64) (err error) {
 	part.rowCount++
 	part.addEntry(spaceLive, table.PrimaryIndex, version.Key, index)
-	schema := part.objects.GetIndexingSchema(part.table.id, version.Key)
+	schema := part.objects.GetIndexingSchema(part.table.id, version.Key, proof.VersionIndex(index))
 	for ordinal := 0; schema != nil && ordinal < len(schema.Indexes); ordinal++ {
 		part.entry, err = schema.AppendIndexEntry(part.entry[:0], &schema.Indexes[ordinal], version.Key, version.Row)
 		if err != nil {

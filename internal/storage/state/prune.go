@@ -116,7 +116,7 @@ func (snapshot *Snapshot) isDropped(id table.ID) (bool, error) {
 	if snapshot.isExpiredKeyBucket(id) {
 		return true, nil
 	}
-	if snapshot.catalog.GetIndexingSchema(id, nil) != nil {
+	if snapshot.catalog.GetIndexingSchema(id, nil, catalog.NewVersion) != nil {
 		return false, nil
 	}
 	definition, found, err := snapshot.GetVersion(catalog.TablesID, catalog.EncodeTableKey(id))

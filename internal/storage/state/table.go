@@ -84,7 +84,8 @@ type tableStore struct {
 	isEvicted     atomic.Bool
 	sweep         *indexSweep
 	// offload is guarded by Store.offloader.mutex.
-	offload tableOffload
+	offload  tableOffload
+	jobReads jobReads
 
 	// nextIndex is the number of versions, queued ones included. Store.batchMutex guards it and scannedIndexes.
 	nextIndex      proof.VersionIndex

@@ -93,9 +93,11 @@ func (buffers *batchBuffers) useTable(target *tableStore) *tableBatch {
 
 // queuedWrite is a version that has its index but is not yet in the log, bitmap and indexes.
 type queuedWrite struct {
-	version    Version
-	oldRow     []byte // nil if the row did not exist.
-	schema     *table.Schema
+	version Version
+	oldRow  []byte // nil if the row did not exist.
+	schema  *table.Schema
+	// oldSchema, unless nil, has the only indexes in which oldRow has an entry.
+	oldSchema  *table.Schema
 	newEntries RowEntries // May be nil.
 	keyHash    uint32
 	// backfilledIndex is set if version is an existing one, which only gets its entry in that index.

@@ -151,10 +151,10 @@ func (writer *Writer) putImportedVersions(imported *importedHeight) error {
 				writer.getSlot(target, version.Key).isLoaded = true // The authentic version shows that its key is new.
 			}
 			var schema *table.Schema
-			if !writer.store.options.ImportsWithoutSecondaryIndexes {
-				schema = timeline.getCatalog(version.Position).GetIndexingSchema(changed.summary.Table, version.Key)
-			}
 			write := Write{Key: version.Key, Data: version.Row, Position: version.Position, Columns: version.Columns, HashesLargeValues: version.ValueHashes != nil}
+			if objects := timeline.getCatalog(version.Position); !writer.store.options.ImportsWithoutSecondaryIndexes {
+				schema, write.Job = objects.GetIndexingSchema(changed.summary.Table, version.Key, catalog.NewVersion), objects.GetJob(changed.summary.Table)
+			}
 			if _, err := writer.Put(changed.summary.Table, schema, write); err != nil {
 				return err
 			}
@@ -199,18 +199,28 @@ func (writer *Writer) applyCatalogChanges(changes []Change) (timeline catalogTim
 	return timeline, err
 }
 
-func (writer *Writer) backfillRange(job *catalog.Job, current *table.Schema, endKey []byte) error {
-	rows := writer.Scan(job.Table, nil, Range{Lower: job.Cursor, Upper: endKey})
-	defer rows.Close()
-	for rows.Next() {
+// backfillRange repeats the step of job that ended at endCursor, or with nil its last one.
+func (writer *Writer) backfillRange(job *catalog.Job, current *table.Schema, endCursor []byte) (err error) {
+	backfillRow := func(row Row) bool {
 		for _, index := range job.Target.Indexes {
-			if current.GetIndex(index.ID) != nil {
-				continue
-			}
-			if err := writer.BackfillIndex(job.Working, index.ID, rows.Row()); err != nil {
-				return err
+			if err == nil && row.Data != nil && current.GetIndex(index.ID) == nil {
+				err = writer.BackfillIndex(job.Working, index.ID, row)
 			}
 		}
+		return err == nil
 	}
-	return rows.Err()
+	span, hasSpan := job.GetVersionSpan()
+	remaining, hasRemaining := (&catalog.Job{Cursor: endCursor}).GetVersionSpan()
+	if hasSpan || hasRemaining {
+		if !hasRemaining {
+			remaining = catalog.VersionSpan{Next: span.End, End: span.End}
+		}
+		visitErr := writer.VisitJobRows(job, catalog.VersionSpan{Next: span.Next, End: remaining.End}, remaining.Next, backfillRow)
+		return cmp.Or(visitErr, err)
+	}
+	rows := writer.Scan(job.Table, nil, Range{Lower: job.Cursor, Upper: endCursor})
+	defer rows.Close()
+	for rows.Next() && backfillRow(rows.Row()) {
+	}
+	return cmp.Or(rows.Err(), err)
 }

@@ -83,11 +83,11 @@ func (writer *Writer) LocateUniqueKey(schema *table.Schema, index *table.Index, 
 		unsynced.prefetchKey(store, space, key, uint32(hash>>32))
 	}
 	for _, buffers := range writer.previous {
-		if buffers.mayHaveUniqueKey(target, schema, hash) {
+		if buffers.mayHaveUniqueKey(target, schema, index.ID, hash) {
 			return PossiblyAnywhere
 		}
 	}
-	if writer.buffers.mayHaveUniqueKey(target, schema, hash) || unsynced.hasUniqueKey(space, key, hash) {
+	if writer.buffers.mayHaveUniqueKey(target, schema, index.ID, hash) || unsynced.hasUniqueKey(space, key, hash) {
 		return PossiblyAnywhere
 	}
 	switch {

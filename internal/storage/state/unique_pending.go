@@ -60,22 +60,32 @@ func (pending *pendingKeys) hashRemainingRows(target *tableStore) {
 }
 
 func (pending *pendingKeys) hashRow(target *tableStore, row []byte) {
-	schema := pending.schema
-	for position := range schema.Indexes {
-		index := &schema.Indexes[position]
-		if !index.Unique {
-			continue
+	for position := range pending.schema.Indexes {
+		if index := &pending.schema.Indexes[position]; index.Unique {
+			pending.hashKey(target, pending.schema, index, row)
 		}
-		key, err := schema.AppendIndexEntry(pending.keyBuffer[:0], index, nil, row)
-		if err != nil {
-			pending.isIncomplete = true // Commit reports the error.
-		}
-		pending.keyBuffer = key
-		pending.addHash(target.hashUniqueKey(index, key))
 	}
 }
 
-func (buffers *batchBuffers) mayHaveUniqueKey(target *tableStore, schema *table.Schema, hash uint64) bool {
+func (pending *pendingKeys) hashKey(target *tableStore, schema *table.Schema, index *table.Index, row []byte) {
+	key, err := schema.AppendIndexEntry(pending.keyBuffer[:0], index, nil, row)
+	if err != nil {
+		pending.isIncomplete = true // Commit reports the error.
+	}
+	pending.keyBuffer = key
+	pending.addHash(target.hashUniqueKey(index, key))
+}
+
+// coversIndex reports whether the writes were hashed for an index of schema. An index keeps its keys as long as its ID.
+func (pending *pendingKeys) coversIndex(schema *table.Schema, id table.IndexID) bool {
+	if pending.schema == nil || pending.schema == schema {
+		return true
+	}
+	index := pending.schema.GetIndex(id)
+	return index != nil && index.Unique
+}
+
+func (buffers *batchBuffers) mayHaveUniqueKey(target *tableStore, schema *table.Schema, id table.IndexID, hash uint64) bool {
 	batch := buffers.tables[target]
 	if batch == nil {
 		return false
@@ -83,5 +93,5 @@ func (buffers *batchBuffers) mayHaveUniqueKey(target *tableStore, schema *table.
 	pending := &batch.uniqueKeys
 	pending.hashRemainingRows(target)
 	_, found := pending.hashes[hash]
-	return found || pending.isIncomplete || pending.schema != nil && pending.schema != schema
+	return found || pending.isIncomplete || !pending.coversIndex(schema, id)
 }

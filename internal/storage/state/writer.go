@@ -33,6 +33,8 @@ type Write struct {
 	HashesLargeValues bool
 	// Entries, unless nil, are those of Data in the schema that Put receives.
 	Entries RowEntries
+	// Job is the table's running job, or nil. The old row lacks its new indexes unless the job has processed it.
+	Job *catalog.Job
 }
 
 // Writer applies one batch. It is not safe for concurrent use, and ends with Commit or Abort.
@@ -157,8 +159,13 @@ func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof
 	if schema != nil && write.Data != nil {
 		batch.uniqueKeys.addRow(target, schema, &write)
 	}
-	writer.addPendingEntries(batch, schema, write.Key, slot.row.Data, write.Data)
-	queued := batch.addWrite()
+	queued, priorSchema := batch.addWrite(), schema
+	if job := write.Job; job != nil && schema != nil && schema == job.Working {
+		if priorSchema = job.Current; !job.HasProcessed(write.Key, slot.row.Index) {
+			queued.oldSchema = job.Current
+		}
+	}
+	writer.addPendingEntries(batch, priorSchema, write.Key, slot.row.Data, write.Data)
 	queued.schema, queued.oldRow, queued.keyHash = schema, slot.row.Data, slot.hash
 	queued.newEntries = write.Entries
 	version := &queued.version
@@ -177,7 +184,8 @@ func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof
 	return version.Index, nil
 }
 
-// BackfillIndex adds the entry of a row, as returned by Get or Scan, to an index that is being built.
+// BackfillIndex adds the entry of a row, as returned by Get or Scan, to an index that is being built. A scan
+// of that index always waits for the uncommitted batches, so they need not list its entries.
 func (writer *Writer) BackfillIndex(schema *table.Schema, indexID table.IndexID, row Row) error {
 	target, index := writer.findTable(schema.ID), schema.GetIndex(indexID)
 	if target == nil || index == nil || indexID == table.PrimaryIndex {
@@ -185,8 +193,9 @@ func (writer *Writer) BackfillIndex(schema *table.Schema, indexID table.IndexID,
 	}
 	writer.hasWritten = true
 	batch := writer.buffers.useTable(target)
-	batch.uniqueKeys.isIncomplete = true
-	batch.pendingEntries.markUnknown()
+	if index.Unique {
+		batch.uniqueKeys.hashKey(target, schema, index, row.Data)
+	}
 	queued := batch.addWrite()
 	queued.schema, queued.backfilledIndex = schema, indexID
 	queued.version.Index, queued.version.Key, queued.version.Row = row.Index, row.Key, row.Data

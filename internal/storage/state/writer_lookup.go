@@ -323,17 +323,22 @@ func (writer *Writer) openIterator(id table.ID, schema *table.Schema, bounds Ran
 		iterator.entries.coversIndex = false // Other ranges may have changed.
 		return iterator
 	}
+	if err := writer.applyPendingWrites(target); err != nil {
+		return &Iterator{entries: entryIterator{entrySources: entrySources{err: err}}}
+	}
+	return writer.acquireIterator().open(target.getCounts(), writer.height, schema, bounds, includesTombstones)
+}
+
+// applyPendingWrites puts all writes so far into the log, bitmap and indexes of target.
+func (writer *Writer) applyPendingWrites(target *tableStore) error {
 	err := writer.WaitForPrevious()
 	if err == nil {
 		err = writer.buffers.useTable(target).applyWrites()
 	}
-	if err != nil {
-		if !errors.Is(err, ErrDiscarded) {
-			writer.store.setFailure(err)
-		}
-		return &Iterator{entries: entryIterator{entrySources: entrySources{err: err}}}
+	if err != nil && !errors.Is(err, ErrDiscarded) {
+		writer.store.setFailure(err)
 	}
-	return writer.acquireIterator().open(target.getCounts(), writer.height, schema, bounds, includesTombstones)
+	return err
 }
 
 // ReleaseIterator closes iterator and reuses it for the next scan, so the caller must drop it. The keys and rows that

@@ -215,20 +215,39 @@ func (model *Model) writeRow(schema *table.Schema) {
 	model.putRow(schema.ID, write)
 }
 
-// advanceJob indexes the next rows and installs the target schema after the last one.
+// advanceJob indexes the next rows and installs the target schema after the last one. Every other job runs in version order.
 func (model *Model) advanceJob(job catalog.Job) {
 	const rowsPerStep = 15
-	rows := model.writer.Scan(job.Table, nil, state.Range{Lower: job.Cursor})
-	defer rows.Close()
-	for rowCount := 0; rows.Next(); rowCount++ {
-		if rowCount == rowsPerStep {
-			job.Cursor = rows.Key()
-			model.putSystemRow(job.EncodeRow(), job.Position)
-			return
-		}
-		require.NoError(model.t, model.writer.BackfillIndex(job.Working, job.Target.LastIndexID, rows.Row()))
+	span, hasSpan := job.GetVersionSpan()
+	if len(job.Cursor) == 0 && job.Position%2 == 0 {
+		span.End, hasSpan = model.writer.VersionCount(job.Table), true
 	}
-	require.NoError(model.t, rows.Err())
+	var rows []state.Row
+	addRow := func(row state.Row) bool {
+		if row.Data != nil {
+			rows = append(rows, row)
+		}
+		return len(rows) <= rowsPerStep
+	}
+	if hasSpan {
+		require.NoError(model.t, model.writer.VisitJobRows(&job, span, span.End, addRow))
+	} else {
+		scanned := model.writer.Scan(job.Table, nil, state.Range{Lower: job.Cursor})
+		for scanned.Next() && addRow(scanned.Row()) {
+		}
+		scanned.Close()
+		require.NoError(model.t, scanned.Err())
+	}
+	for _, row := range rows[:min(len(rows), rowsPerStep)] {
+		require.NoError(model.t, model.writer.BackfillIndex(job.Working, job.Target.LastIndexID, row))
+	}
+	if len(rows) > rowsPerStep {
+		if job.Cursor = rows[rowsPerStep].Key; hasSpan {
+			job.Cursor = catalog.VersionSpan{Next: rows[rowsPerStep].Index, End: span.End}.EncodeCursor()
+		}
+		model.putSystemRow(job.EncodeRow(), job.Position)
+		return
+	}
 	model.putSystemRow(job.EncodeDeletion(), job.Position)
 	model.putSystemRow((&catalog.Table{Schema: job.Target}).EncodeRow(), job.Position)
 }
@@ -242,7 +261,8 @@ func (model *Model) putSystemRow(row catalog.Row, position proof.Position) {
 
 func (model *Model) putRow(id table.ID, write state.Write) {
 	write.HashesLargeValues = len(model.versions[id])%4 != 0 // An upgraded network has versions of both kinds.
-	index, err := model.writer.Put(id, model.catalog.GetIndexingSchema(id, write.Key), write)
+	write.Job = model.catalog.GetJob(id)
+	index, err := model.writer.Put(id, model.catalog.GetIndexingSchema(id, write.Key, catalog.NewVersion), write)
 	require.NoError(model.t, err)
 	require.Equal(model.t, proof.VersionIndex(len(model.versions[id])), index)
 	version := proof.Version{

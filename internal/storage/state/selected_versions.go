@@ -1,0 +1,58 @@
+package state
+
+import "math/bits"
+
+// wordSource returns the selection of the 64 versions from 64*wordIndex on. It is safe for concurrent use.
+type wordSource func(wordIndex uint64) (uint64, error)
+
+// findSelected returns the first selected version in [first, end), or end.
+func (getWord wordSource) findSelected(first, end uint64) (uint64, error) {
+	for ; first < end; first += 64 - first%64 {
+		word, err := getWord(first / 64)
+		if word >>= first % 64; word != 0 || err != nil {
+			return min(first+uint64(bits.TrailingZeros64(word)), end), err
+		}
+	}
+	return end, nil
+}
+
+// selectedVersions lists the selected versions in [next, end) of a table. On a slow local disk, it reads them into the cache in parallel.
+type selectedVersions struct {
+	table                   *tableStore
+	getWord                 wordSource
+	next, end, preloadedEnd uint64
+}
+
+// findNext returns false at the end and after an error.
+func (selected *selectedVersions) findNext() (index uint64, found bool, err error) {
+	if index, err = selected.getWord.findSelected(selected.next, selected.end); err != nil || index >= selected.end {
+		return 0, false, err
+	}
+	if selected.next = index + 1; index >= selected.preloadedEnd {
+		selected.preload(index)
+	}
+	return index, true, nil
+}
+
+// preload leaves errors for the reader to find.
+func (selected *selectedVersions) preload(first uint64) {
+	const preloadedCount, versionsPerTask = 512, 4
+	target := selected.table
+	if !target.store.IsDiskSlow() || target.log.IsOnlyCold(first) {
+		selected.preloadedEnd = first + preloadedCount/16
+		return
+	}
+	indexes := make([]uint64, 0, preloadedCount)
+	for index, err := first, error(nil); err == nil && index < selected.end && len(indexes) < preloadedCount; {
+		indexes, selected.preloadedEnd = append(indexes, index), index+1
+		index, err = selected.getWord.findSelected(index+1, selected.end)
+	}
+	_ = runTasks((len(indexes)+versionsPerTask-1)/versionsPerTask, maxConcurrentReads, false, func(task int) error {
+		cursor := target.log.NewCursor()
+		cursor.MaxLength = maxSpeculativeLength
+		for _, index := range indexes[task*versionsPerTask : min((task+1)*versionsPerTask, len(indexes))] {
+			_, _ = cursor.ReadRecord(index)
+		}
+		return nil
+	})
+}
