@@ -77,6 +77,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [replay-preparation](replay-preparation.md) | Deriving keys once, fewer allocations, and the loader of large states |
 | | [cold-reads](cold-reads.md) | Prefetching and speculation against serial disk reads |
 | | [cold-state](cold-state.md) | Witnesses, frames and index runs for state in an object store |
+| | [cold-scans](cold-scans.md) | Schema jobs and scans in version order |
 | | [cold-versions](cold-versions.md) | Versions in shared objects, the local limit, and what 2 billion rows still need |
 | | [base-runs](base-runs.md) | Index runs that every party builds alike |
 | [bulk-load](bulk-load.md) | What bounds a load, and what each change gained |

@@ -50,11 +50,11 @@ func (stages *pipeline) findUnpreparedBatch() *openBatch {
 	return nil
 }
 
-// canExecuteEarly requires that no batch is executing. Changes of the schema and the configuration wait for their checkpoint.
+// canExecuteEarly requires that no batch is executing. Commands and changes of the configuration wait for their checkpoint.
 func (stages *pipeline) canExecuteEarly(early *openBatch) bool {
-	header, executor := &early.batch.Header, stages.replayer.executor
+	header := &early.batch.Header
 	return header.Height >= stages.firstEarlyHeight && stages.lastExecuted != nil && stages.lastExecuted.ConfigChangeHash.IsZero() &&
-		early.batch.ConfigChange == nil && !early.prepared.hasCommands() && !executor.catalog.HasJobs() &&
+		early.batch.ConfigChange == nil && !early.prepared.hasCommands() &&
 		header.VerifyLink(early.membership, stages.lastExecuted) == nil
 }
 

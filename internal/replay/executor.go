@@ -44,7 +44,7 @@ type executor struct {
 	rules      format.Rules
 	// committedCatalog excludes the staged changes.
 	committedCatalog *catalog.Catalog
-	assumedCatalog   *catalog.Catalog // As in Prepared.
+	assumedCatalog   *catalog.Catalog // The definitions of Prepared.assumedCatalog.
 	hasTableChanges  bool
 	serialReader     serialReader
 	progress         progress
@@ -89,7 +89,7 @@ func (executor *executor) beginBatch(writer *state.Writer, prepared *Prepared) {
 func (executor *executor) beginReading(reader rowReader, committed *catalog.Catalog, prepared *Prepared) {
 	executor.reader, executor.rules = reader, prepared.Batch.Header.Rules()
 	executor.evaluator.Rules = executor.rules
-	executor.header, executor.membership, executor.assumedCatalog = &prepared.Batch.Header, prepared.membership, prepared.assumedCatalog
+	executor.header, executor.membership, executor.assumedCatalog = &prepared.Batch.Header, prepared.membership, prepared.assumedCatalog.GetDefinitions()
 	executor.committedCatalog, executor.catalog = committed, committed
 }
 

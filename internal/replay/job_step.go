@@ -30,7 +30,7 @@ const (
 
 	// In version order, a step has at most maxSharedStepRows rows if transactions wait for it. It passes at most
 	// versionsPerStepRow versions for each row that it may have, and versionsPerWork of them for a unit of work.
-	maxSharedStepRows                   = 2048
+	maxSharedStepRows                   = 4096
 	versionsPerStepRow, versionsPerWork = 1024, 16
 	// The first step on a table with more than maxUnprefetchedVersions versions visits none, and lasts prefetchTime.
 	maxUnprefetchedVersions = 1 << 16

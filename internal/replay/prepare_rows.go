@@ -166,5 +166,5 @@ func (derived *derivedRow) getAbsenceHeight(index *table.Index) proof.Height {
 
 // hasKey reports whether write.Key is the write's primary key, and its row, if it has a whole one, is valid.
 func (executor *executor) hasKey(write *txbody.Write) bool {
-	return write.Kind.HasKey() || write.Key != nil && executor.catalog == executor.assumedCatalog
+	return write.Kind.HasKey() || write.Key != nil && executor.catalog.GetDefinitions() == executor.assumedCatalog
 }

@@ -82,7 +82,13 @@ type Catalog struct {
 	references map[table.ID][]Reference
 
 	databasePolicies map[string]policy.Database
+	// definitions is nil, or an earlier catalog that differs only in the rows of running jobs.
+	definitions *Catalog
 }
+
+// GetDefinitions identifies everything but the progress of the running jobs, so that what is derived from a catalog survives their steps.
+// The result lives as long as the receiver.
+func (catalog *Catalog) GetDefinitions() *Catalog { return cmp.Or(catalog.definitions, catalog) }
 
 var partyRecordsTable = &Table{Schema: PartyRecords}
 

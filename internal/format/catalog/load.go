@@ -102,6 +102,9 @@ func (catalog *Catalog) WithRow(id table.ID, key, data []byte) (*Catalog, error)
 	if err := next.applyRow(id, key, data); err != nil {
 		return nil, fmt.Errorf("apply row %x of system table %s: %w", key, systemTables[id].Name, err)
 	}
+	if next.definitions = nil; id == JobsID && data != nil && len(next.jobs) == len(catalog.jobs) {
+		next.definitions = catalog.GetDefinitions()
+	}
 	return new(next), nil
 }
 

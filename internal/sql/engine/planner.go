@@ -72,7 +72,7 @@ func (planned *statementPlan) isValidFor(execution *execution) bool {
 	if session.temporaryTables.hidesTableOf(planned) || execution.hasTemporaryParameters {
 		return false
 	}
-	if planned.catalog.Value() != environment.Transaction.Catalog() || planned.settings != session.Planning || !planned.signature.Accepts(environment.Parameters) {
+	if planned.catalog.Value() != environment.Transaction.Catalog().GetDefinitions() || planned.settings != session.Planning || !planned.signature.Accepts(environment.Parameters) {
 		return false
 	}
 	for _, assumed := range planned.variableTypes {
@@ -139,7 +139,7 @@ type planner struct {
 
 func (execution *execution) newPlanner(database string) *planner {
 	return &planner{execution: execution, session: execution.session, database: database, statementPlan: &statementPlan{
-		catalog: weak.Make(execution.environment.Transaction.Catalog()), settings: execution.session.Planning,
+		catalog: weak.Make(execution.environment.Transaction.Catalog().GetDefinitions()), settings: execution.session.Planning,
 		signature: scalar.NewSignature(execution.template.Parameters),
 	}}
 }

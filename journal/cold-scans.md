@@ -1,0 +1,34 @@
+# Schema jobs and scans on cold tables
+
+## Problem
+
+A frame of the archive has 32 versions in the order of their writes. Whatever follows the primary index of a randomly keyed table therefore takes a request per row and decompresses 32 rows for each.
+A schema job did that inside replay, at every node, and a check of 2 million such rows [had not ended after 10 minutes](cold-versions.md).
+
+## Jobs
+
+| Option | Result |
+|---|---|
+| Key order, with the next keys' rows prefetched in parallel | Not built. It hides the latency, but 875 million rows are still 875 million requests and 32 times the bytes at each node |
+| Version order, with a cursor that follows the log to its current end | Not built. Writes would need no maintenance of new rows, but a party that writes faster than the steps keeps the job from ending |
+| Version order up to the log's length at the first step; later versions are processed by their writes | Chosen |
+| A buffer of decoded rows for the job | Not built. The frame cache already shares loads, verifies frames and resists scans, and replay's read path keeps its handling of outages and damage |
+
+The cursor stays in `next_key`, behind a byte that starts no key, so a job that began in version 3 ends in key order.
+
+Reading the code for what else a job slows found four costs, which a job of an hour would have put on every transaction:
+
+- Each step replaced the catalog, and with it every cached plan and the prepared rows of the waiting batches. Those now depend on the catalog without the jobs' progress.
+- No batch was executed before its checkpoint while any job existed.
+- A backfill marked the batch's unique keys as unknown, so each insert into that table scanned its unique indexes without the filters, at a request per base run.
+- A step derived the entries of all indexes and evaluated all CHECK constraints, and counted those entries as stored bytes.
+
+One replica node and a verifier with `max_local_mib = 512` on a `file://` archive, 3.1 million evicted rows with random 16-byte keys, on 10 shared cores of a 32-core VM. Single runs:
+
+| `CREATE INDEX` | Time | Rows per second |
+|---|--:|--:|
+| Alone | 8.8 s | 350,000, which is the pace of ledger time |
+| Beside 10,000 tx/s, with 2,048 rows per shared step | 17.8 s | 172,000 |
+
+In the second run a row took about 2.4 µs of CPU time at the replica node: 1.2 to fetch and verify its frame, 0.55 in replay's serial stage, 0.3 in the commit and 0.4 in the sync point. So a shared step now has 4,096 rows, which delay their batch by about 2 ms.
+The VM's load average rose to 47 from other work during that run, so its latencies say nothing.
