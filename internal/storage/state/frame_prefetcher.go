@@ -79,9 +79,6 @@ func (prefetcher *framePrefetcher) advance(index uint64) {
 	}
 }
 
-// stop starts no further requests.
-func (prefetcher *framePrefetcher) stop() { prefetcher.advance(prefetcher.end) }
-
 func (prefetcher *framePrefetcher) dropRequests(requests []*frameRequest) {
 	for _, request := range requests {
 		prefetcher.frameCount -= request.countFrames()
