@@ -80,7 +80,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [cold-scans](cold-scans.md) | Schema jobs and scans in version order |
 | | [cold-versions](cold-versions.md) | Versions in shared objects, the local limit, and what 2 billion rows still need |
 | | [base-runs](base-runs.md) | Index runs that every party builds alike |
-| [bulk-load](bulk-load.md) | What bounds a load, and what each change gained |
+| | [bulk-load](bulk-load.md) | What bounds a load, and what each change gained |
 | | [change-feed](change-feed.md) | The cost of a feed event |
 | | [change-lists](change-lists.md) | Proving changes across schema changes, renames and drops |
 | Proofs | [receipts](receipts.md) | Authenticating outcomes, and key changes |
