@@ -14,7 +14,7 @@ const invalidVersionPrefix = 0xff
 // HashVersion returns the leaf hash of an encoded version in its table's version tree. It accepts any input, and
 // the result depends on all of it.
 func HashVersion(encoded []byte) Hash {
-	if len(encoded) == 0 || encoded[0]&versionFlagHasValueHashes == 0 {
+	if !hasValueHashes(encoded) {
 		return merkle.HashLeaf(encoded)
 	}
 	version, err := DecodeVersion(encoded)
@@ -22,6 +22,19 @@ func HashVersion(encoded []byte) Hash {
 		return merkle.HashLeaf(append([]byte{invalidVersionPrefix}, encoded...))
 	}
 	return HashWithoutLargeValues(encoded, len(version.Row))
+}
+
+func hasValueHashes(encoded []byte) bool {
+	return len(encoded) > 0 && encoded[0]&versionFlagHasValueHashes != 0
+}
+
+// QueueVersion queues HashVersion.
+func QueueVersion(queue *merkle.Queue, target *Hash, encoded []byte) {
+	if hasValueHashes(encoded) {
+		*target = HashVersion(encoded)
+	} else {
+		queue.AddLeaf(target, encoded)
+	}
 }
 
 // HashWithoutLargeValues is HashVersion for a version that is known to have correct ValueHashes. It does not read the large values.

@@ -29,6 +29,8 @@ type Queue struct {
 	nodes []Hash
 	// root is the target of ComputeRoot, and unused that of idle lanes.
 	root, unused Hash
+	// leafHashes has the targets of CollectLeaf.
+	leafHashes []Hash
 }
 
 // laneGroup holds padded messages. slots has room for laneCount of them, and for the longest message after any.
@@ -65,7 +67,7 @@ func AcquireQueue() *Queue { return queuePool.Get().(*Queue) }
 // Release flushes the queue and recycles it.
 func (queue *Queue) Release() {
 	const maxRetainedNodes = 1 << 14
-	if queue.Flush(); cap(queue.nodes) <= maxRetainedNodes {
+	if queue.TakeLeafHashes(); cap(queue.nodes)+cap(queue.leafHashes) <= maxRetainedNodes {
 		queuePool.Put(queue)
 	}
 }
@@ -73,6 +75,26 @@ func (queue *Queue) Release() {
 // AddLeaf queues HashLeaf.
 func (queue *Queue) AddLeaf(target *Hash, content []byte) {
 	queue.AddWithPrefix(target, leafPrefix, content)
+}
+
+// CollectLeaf is AddLeaf for the next element of TakeLeafHashes.
+func (queue *Queue) CollectLeaf(content []byte) { queue.AddLeaf(queue.CollectTarget(), content) }
+
+// CollectTarget returns the next element of TakeLeafHashes, which the caller sets or queues before any other call.
+func (queue *Queue) CollectTarget() *Hash {
+	if len(queue.leafHashes) == cap(queue.leafHashes) {
+		queue.flushMessages() // The targets move.
+	}
+	queue.leafHashes = append(queue.leafHashes, Hash{})
+	return &queue.leafHashes[len(queue.leafHashes)-1]
+}
+
+// TakeLeafHashes flushes the queue, and returns the collected hashes, which are valid until its next use.
+func (queue *Queue) TakeLeafHashes() []Hash {
+	queue.Flush()
+	hashes := queue.leafHashes
+	queue.leafHashes = hashes[:0]
+	return hashes
 }
 
 // AddWithPrefix queues HashWithPrefix.

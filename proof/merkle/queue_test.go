@@ -85,3 +85,16 @@ func BenchmarkNewTree(b *testing.B) {
 		merkle.NewTree(leaves)
 	}
 }
+
+func TestCollectedLeavesKeepTheirOrder(t *testing.T) {
+	queue, content := merkle.AcquireQueue(), make([]byte, 3000)
+	defer queue.Release()
+	for _, count := range []int{3000, 5} {
+		var expected []merkle.Hash
+		for length := range count {
+			expected = append(expected, merkle.HashLeaf(content[:length]))
+			queue.CollectLeaf(content[:length])
+		}
+		require.Equal(t, expected, queue.TakeLeafHashes())
+	}
+}

@@ -29,6 +29,7 @@ type runWriter struct {
 	block      keyrun.BlockWriter
 	blockCount uint64
 	records    []openRecord // By depth.
+	queue      *merkle.Queue
 }
 
 type openRecord struct {
@@ -37,7 +38,7 @@ type openRecord struct {
 }
 
 func (storage *storage) newRunWriter() *runWriter {
-	return &runWriter{run: &run{storage: storage}, unwritten: runFormat.AppendRecord(nil, nil)}
+	return &runWriter{run: &run{storage: storage}, unwritten: runFormat.AppendRecord(nil, nil), queue: merkle.AcquireQueue()}
 }
 
 func (writer *runWriter) addEntry(key []byte, height proof.Height) {
@@ -55,7 +56,7 @@ func (writer *runWriter) finishBlock() {
 
 func (writer *runWriter) addChild(depth int, element child) {
 	if depth == len(writer.records) {
-		writer.records = append(writer.records, openRecord{})
+		writer.records = append(writer.records, openRecord{hashes: make([]proof.Hash, 0, fanout)})
 	}
 	if len(writer.records[depth].hashes) == fanout {
 		writer.addChild(depth+1, writer.finishRecord(depth))
@@ -65,7 +66,10 @@ func (writer *runWriter) addChild(depth int, element child) {
 		record.firstKey = append(record.firstKey[:0], element.getFirstKey(depth)...)
 	}
 	record.payload = element.append(record.payload, depth)
-	record.hashes = append(record.hashes, element.getHash(depth))
+	record.hashes = append(record.hashes, element.hash)
+	if depth == 0 {
+		writer.queue.AddLeaf(&record.hashes[len(record.hashes)-1], element.data)
+	}
 }
 
 // finishRecord writes the open record at depth and returns its element for the parent record.
@@ -73,6 +77,7 @@ func (writer *runWriter) finishRecord(depth int) child {
 	record, start := &writer.records[depth], len(writer.unwritten)
 	writer.unwritten = durable.AppendRecord(writer.unwritten, record.payload)
 	location := extent{writer.writtenBytes + uint64(start), uint64(len(writer.unwritten) - start)}
+	writer.queue.Flush()
 	element := child{record.firstKey, location, merkle.ComputeRoot(record.hashes)}
 	record.payload, record.hashes = record.payload[:0], record.hashes[:0]
 	if len(writer.unwritten) > writer.run.storage.InlineRunBytes {
@@ -118,7 +123,7 @@ func (writer *runWriter) finishSection(id keyrun.SectionID, completesIndex bool)
 
 // finish returns the run with one reference, or discards it after an error.
 func (writer *runWriter) finish(firstHeight, lastHeight proof.Height) (*run, error) {
-	if writer.run.file == nil {
+	if writer.queue.Release(); writer.run.file == nil {
 		writer.run.content = slices.Clone(writer.unwritten)
 	} else {
 		writer.flush()

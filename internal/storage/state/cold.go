@@ -26,7 +26,7 @@ func (store *Store) newColdLog(id table.ID) *coldlog.Log {
 		return nil
 	}
 	return coldlog.NewLog(coldlog.Options{
-		Archive: store.options.Archive, HashPayload: hashVersionPayload, ListLargeValues: listLargeValues, OnFetch: store.disk.recordRemoteRead,
+		Archive: store.options.Archive, HashPayload: hashVersionPayload, QueuePayload: queueVersionPayload, ListLargeValues: listLargeValues, OnFetch: store.disk.recordRemoteRead,
 		GetWitnessed: func(index uint64) []byte { return store.witnesses.cache.GetContent(witness.NewVersionID(id, index)) },
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state/coldlog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/merkle"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -66,6 +67,10 @@ func (version *Version) appendPayload(buffer []byte) []byte {
 
 func hashVersionPayload(payload []byte) proof.Hash {
 	return proof.HashVersion(payload[min(1, len(payload)):])
+}
+
+func queueVersionPayload(queue *merkle.Queue, target *proof.Hash, payload []byte) {
+	proof.QueueVersion(queue, target, payload[min(1, len(payload)):])
 }
 
 // tableStore holds the version log and live bitmap of one table.

@@ -57,6 +57,12 @@ func (leaves *pageLeaves) getLeaf(index int) []byte {
 	return leaves.content[leaves.starts[index]:leaves.ends[index]]
 }
 
+func (leaves *pageLeaves) appendLeaf(leaf []byte) {
+	leaves.content = canon.AppendBytes(leaves.content, leaf)
+	leaves.starts[leaves.count], leaves.ends[leaves.count] = uint32(len(leaves.content)-len(leaf)), uint32(len(leaves.content))
+	leaves.count++
+}
+
 func (leaves *pageLeaves) split(content []byte) error {
 	leaves.content, leaves.count, leaves.isPartial = content, 0, false
 	for offset := 0; offset < len(content) || leaves.count == 0; leaves.count++ {
@@ -70,11 +76,21 @@ func (leaves *pageLeaves) split(content []byte) error {
 	return nil
 }
 
-func (leaves *pageLeaves) appendHashes(hashes []proof.Hash) []proof.Hash {
+// computeHashes returns the hashes of the leaves in its first count elements.
+func (leaves *pageLeaves) computeHashes() (hashes [leavesPerPage]proof.Hash) {
+	queue := merkle.AcquireQueue()
+	defer queue.Release()
 	for index := range leaves.count {
-		hashes = append(hashes, merkle.HashLeaf(leaves.getLeaf(index)))
+		queue.CollectLeaf(leaves.getLeaf(index))
 	}
+	copy(hashes[:], queue.TakeLeafHashes())
 	return hashes
+}
+
+// computeRoot returns the root over count leaves from first on.
+func (leaves *pageLeaves) computeRoot(first, count int) proof.Hash {
+	hashes := leaves.computeHashes()
+	return merkle.ComputeRoot(hashes[first:][:count])
 }
 
 func verifyPage(content []byte, expected proof.Hash) error {
@@ -82,7 +98,7 @@ func verifyPage(content []byte, expected proof.Hash) error {
 	if err := leaves.split(content); err != nil {
 		return err
 	}
-	if actual := merkle.ComputeRoot(leaves.appendHashes(make([]proof.Hash, 0, leavesPerPage))); actual != expected {
+	if actual := leaves.computeRoot(0, leaves.count); actual != expected {
 		return fmt.Errorf("expected page root %s, actual %s", expected, actual)
 	}
 	return nil

@@ -43,7 +43,7 @@ func (section *Section) ReadNode(level uint8, index uint64) (proof.Hash, error) 
 	if err != nil {
 		return proof.Hash{}, err
 	}
-	return merkle.ComputeRoot(leaves.appendHashes(nil)[index<<level%leavesPerPage:][:1<<level]), nil
+	return leaves.computeRoot(int(index<<level%leavesPerPage), 1<<level), nil
 }
 
 func (section *Section) readLeaves(page int) (leaves pageLeaves, _ error) {

@@ -110,7 +110,8 @@ func (leaf Leaf) ReadEntry() (witness.Entry, error) {
 	if err != nil {
 		return witness.Entry{}, err
 	}
-	path := merkle.NewTree(leaves.appendHashes(nil)).AppendPath(nil, uint64(leaf.index))
+	hashes := leaves.computeHashes()
+	path := merkle.NewTree(hashes[:leaves.count]).AppendPath(nil, uint64(leaf.index))
 	return witness.Entry{ID: leaf.GetID(), Content: leaves.getLeaf(leaf.index), Path: path}, nil
 }
 

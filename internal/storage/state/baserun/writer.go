@@ -41,14 +41,13 @@ type Writer struct {
 	directory     *bufio.Writer
 	directoryHash hash.Hash
 
-	leaf       keyrun.LeafWriter
-	lastKey    []byte
-	hasEntry   bool // In the current section.
-	record     pageRecord
-	page       []byte
-	leafHashes []proof.Hash
-	keyHashes  []uint64
-	buffer     []byte
+	leaf      keyrun.LeafWriter
+	lastKey   []byte
+	hasEntry  bool // In the current section.
+	record    pageRecord
+	leaves    pageLeaves
+	keyHashes []uint64
+	buffer    []byte
 
 	leafOutput, filterOutput objectOutput
 	uploads                  *errgroup.Group
@@ -192,10 +191,10 @@ func (writer *Writer) addEntry(entry *sortedrun.Entry) (isLeafFull bool) {
 
 func (writer *Writer) finishLeaf() (hasFinishedPage bool) {
 	if leaf := writer.leaf.Finish(); len(leaf) > 0 {
-		writer.page, writer.leafHashes = canon.AppendBytes(writer.page, leaf), append(writer.leafHashes, merkle.HashLeaf(leaf))
+		writer.leaves.appendLeaf(leaf)
 		writer.section.LeafCount++
 	}
-	if len(writer.leafHashes) < leavesPerPage {
+	if writer.leaves.count < leavesPerPage {
 		return false
 	}
 	writer.finishPage()
@@ -203,14 +202,14 @@ func (writer *Writer) finishLeaf() (hasFinishedPage bool) {
 }
 
 func (writer *Writer) finishPage() {
-	if len(writer.leafHashes) == 0 {
+	if writer.leaves.count == 0 {
 		return
 	}
 	record := &writer.record
-	record.root, record.length = merkle.ComputeRoot(writer.leafHashes), uint64(len(writer.page))
+	record.root, record.length = writer.leaves.computeRoot(0, writer.leaves.count), uint64(len(writer.leaves.content))
 	// Only the last page is incomplete, so the tree over the page roots has the root of that over the leaves.
 	writer.pageTree.Append(record.root)
-	if writer.addFrame(&writer.leafOutput, writer.page, record.root); writer.leafOutput.byteCount >= leafObjectBytes {
+	if writer.addFrame(&writer.leafOutput, writer.leaves.content, record.root); writer.leafOutput.byteCount >= leafObjectBytes {
 		writer.uploadObject(&writer.leafOutput)
 	}
 	if writer.filtering != Unfiltered {
@@ -226,7 +225,7 @@ func (writer *Writer) finishPage() {
 	}
 	writer.buffer = record.append(writer.buffer[:0])
 	writer.appendToDirectory(writer.buffer)
-	writer.page, writer.leafHashes, writer.keyHashes = writer.page[:0], writer.leafHashes[:0], writer.keyHashes[:0]
+	writer.leaves.content, writer.leaves.count, writer.keyHashes = writer.leaves.content[:0], 0, writer.keyHashes[:0]
 	writer.pacer.PauseIfDue()
 }
 

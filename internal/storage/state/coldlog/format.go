@@ -115,7 +115,7 @@ func readEntry(reader *canon.Reader) entry {
 	return stored
 }
 
-// groupFrame is the content of a group's frame. Its methods other than computeLeafHashes require that it is verified.
+// groupFrame is the content of a group's frame. Its methods other than those for its leaves require that it is verified.
 type groupFrame []byte
 
 const entriesOffset = siblingCount * merkle.HashSize
@@ -124,17 +124,28 @@ func (frame groupFrame) getSibling(level uint8) merkle.Hash {
 	return merkle.Hash(frame[int(level-groupLevel)*merkle.HashSize:])
 }
 
-func (frame groupFrame) computeLeafHashes(hashPayload func([]byte) merkle.Hash) (hashes [groupLength]merkle.Hash, _ error) {
+func (frame groupFrame) computeLeafHashes(options *Options) (hashes [groupLength]merkle.Hash, _ error) {
+	queue := merkle.AcquireQueue()
+	defer queue.Release()
+	err := frame.collectLeaves(queue, options)
+	copy(hashes[:], queue.TakeLeafHashes())
+	return hashes, err
+}
+
+func (frame groupFrame) collectLeaves(queue *merkle.Queue, options *Options) error {
 	reader := canon.NewReader(frame)
 	reader.ReadRaw(entriesOffset)
-	for index := range hashes {
-		if stored := readEntry(&reader); stored.isSplit {
-			hashes[index] = merkle.Hash(stored.content)
-		} else {
-			hashes[index] = hashPayload(stored.content)
+	for range groupLength {
+		switch stored, target := readEntry(&reader), queue.CollectTarget(); {
+		case stored.isSplit:
+			*target = merkle.Hash(stored.content)
+		case options.QueuePayload != nil:
+			options.QueuePayload(queue, target, stored.content)
+		default:
+			*target = options.HashPayload(stored.content)
 		}
 	}
-	return hashes, reader.Finish()
+	return reader.Finish()
 }
 
 // computeAncestor returns the node at a level from groupLevel up to KeptLevel above the group with the given number.

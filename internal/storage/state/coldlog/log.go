@@ -18,6 +18,8 @@ type Options struct {
 	Archive *archive.Archive
 	// HashPayload computes a record's leaf hash and must accept any input.
 	HashPayload func(payload []byte) merkle.Hash
+	// QueuePayload, if set, is HashPayload through a queue.
+	QueuePayload func(queue *merkle.Queue, target *merkle.Hash, payload []byte)
 	// ListLargeValues returns the spans that other records may have too, in order. The record at sourceIndex may have some of them.
 	ListLargeValues func(payload []byte) (values []Span, sourceIndex uint64, hasSource bool)
 	// GetWitnessed, if set, returns an immutable payload that VerifyPath has accepted, or an empty one.
@@ -62,7 +64,7 @@ func (log *Log) newObject(subtree Subtree, getNode func(ordinal int) merkle.Hash
 			}
 			return err
 		}
-		leafHashes, err := groupFrame(content).computeLeafHashes(log.options.HashPayload)
+		leafHashes, err := groupFrame(content).computeLeafHashes(&log.options)
 		if err != nil {
 			return err
 		}
@@ -130,7 +132,7 @@ func (log *Log) ReadNode(level uint8, index uint64) (merkle.Hash, error) {
 	if err != nil {
 		return merkle.Hash{}, err
 	}
-	leafHashes, err := frame.computeLeafHashes(log.options.HashPayload)
+	leafHashes, err := frame.computeLeafHashes(&log.options)
 	if level < groupLevel {
 		return merkle.ComputeRoot(leafHashes[first%groupLength:][:1<<level]), err
 	}

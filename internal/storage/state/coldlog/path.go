@@ -13,7 +13,7 @@ func (log *Log) ReadPath(index uint64) ([]merkle.Hash, error) {
 	if err != nil {
 		return nil, err
 	}
-	leafHashes, err := groupFrame(frame).computeLeafHashes(log.options.HashPayload)
+	leafHashes, err := groupFrame(frame).computeLeafHashes(&log.options)
 	path := merkle.NewTree(leafHashes[:]).AppendPath(make([]merkle.Hash, 0, KeptLevel), index%groupLength)
 	for level := uint8(groupLevel); level < KeptLevel; level++ {
 		path = append(path, groupFrame(frame).getSibling(level))

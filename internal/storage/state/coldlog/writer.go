@@ -37,8 +37,8 @@ type Writer struct {
 	nodes  []merkle.Hash
 
 	// The groups below one node of KeptLevel wait here for their siblings.
-	frames     [groupsPerNode][]byte
-	leafHashes []merkle.Hash
+	frames      [groupsPerNode][]byte
+	recordCount int
 
 	values      archive.ObjectBuilder
 	valueObject valueObjectID
@@ -53,23 +53,23 @@ func (log *Log) NewWriter(ctx context.Context, options WriterOptions) *Writer {
 
 // AddRecord takes the subtree's next payload.
 func (writer *Writer) AddRecord(payload []byte) (err error) {
-	leafHash, stored := writer.log.options.HashPayload(payload), entry{content: payload}
+	stored := entry{content: payload}
 	if values, sourceIndex, hasSource := writer.log.options.ListLargeValues(payload); len(values) > 0 || len(payload) > maxInlineBytes {
 		if hasSource && len(values) > 0 && !writer.IsRepair && sourceIndex < min(writer.Subtree.First, writer.log.End()) {
 			if err := writer.addLocationsOf(sourceIndex); err != nil {
 				return err
 			}
 		}
-		if stored, err = writer.splitPayload(payload, leafHash, values); err != nil {
+		if stored, err = writer.splitPayload(payload, writer.log.options.HashPayload(payload), values); err != nil {
 			return err
 		}
 	}
-	frame := &writer.frames[len(writer.leafHashes)/groupLength]
-	if len(writer.leafHashes)%groupLength == 0 {
+	frame := &writer.frames[writer.recordCount/groupLength]
+	if writer.recordCount%groupLength == 0 {
 		*frame = append((*frame)[:0], make([]byte, entriesOffset)...)
 	}
-	*frame, writer.leafHashes = stored.append(*frame), append(writer.leafHashes, leafHash)
-	if len(writer.leafHashes) < 1<<KeptLevel {
+	*frame = stored.append(*frame)
+	if writer.recordCount++; writer.recordCount < 1<<KeptLevel {
 		return nil
 	}
 	writer.addGroups()
@@ -82,16 +82,18 @@ func (writer *Writer) AddRecord(payload []byte) (err error) {
 func (writer *Writer) addGroups() {
 	// tree is in heap order: the children of node n are 2n and 2n+1.
 	var tree [2 * groupsPerNode]merkle.Hash
-	for node := len(tree) - 1; node > 0; node-- {
-		if node >= groupsPerNode {
-			tree[node] = merkle.ComputeRoot(writer.leafHashes[(node-groupsPerNode)*groupLength:][:groupLength])
-		} else {
-			tree[node] = merkle.HashChildren(tree[2*node], tree[2*node+1])
-		}
-	}
-	byteCount := 0
+	queue, byteCount := merkle.AcquireQueue(), 0
 	for _, frame := range writer.frames {
+		_ = groupFrame(frame).collectLeaves(queue, &writer.log.options) // AddRecord has encoded it.
 		byteCount += len(frame)
+	}
+	leafHashes := queue.TakeLeafHashes()
+	for group := range groupsPerNode {
+		queue.AddTree(&tree[groupsPerNode+group], leafHashes[group*groupLength:][:groupLength])
+	}
+	queue.Release()
+	for node := groupsPerNode - 1; node > 0; node-- {
+		tree[node] = merkle.HashChildren(tree[2*node], tree[2*node+1])
 	}
 	writer.object.Compression = writer.log.options.Archive.ChooseCompression(byteCount)
 	for group, frame := range writer.frames {
@@ -100,7 +102,7 @@ func (writer *Writer) addGroups() {
 		}
 		writer.object.AddFrame(frame)
 	}
-	writer.nodes, writer.leafHashes = append(writer.nodes, tree[1]), writer.leafHashes[:0]
+	writer.nodes, writer.recordCount = append(writer.nodes, tree[1]), 0
 }
 
 // addLocationsOf offers the large values of a record in an earlier object for sharing.
@@ -169,7 +171,7 @@ func (writer *Writer) putValues() error {
 // Finish returns once the object is durable. The error wraps durable.ErrCorrupt if the records do not have the subtree's root.
 func (writer *Writer) Finish() (Description, error) {
 	description := Description{writer.Subtree, writer.nodes}
-	if err := compareHashes(writer.Subtree.Root, merkle.ComputeRoot(writer.nodes)); err != nil || len(writer.leafHashes) > 0 {
+	if err := compareHashes(writer.Subtree.Root, merkle.ComputeRoot(writer.nodes)); err != nil || writer.recordCount > 0 {
 		return Description{}, fmt.Errorf("%w: the records from index=%d do not have the root %s", durable.ErrCorrupt, writer.Subtree.First, writer.Subtree.Root)
 	}
 	if err := writer.putValues(); err != nil {
