@@ -71,6 +71,8 @@ type pipeline struct {
 	// lastExecuted is the header at executing.height - 1, or nil. No batch below firstEarlyHeight is executed early.
 	lastExecuted     *proof.Header
 	firstEarlyHeight proof.Height
+	// witnessesAdded is the last witnessTurn.own, or nil.
+	witnessesAdded chan struct{}
 	// err stops reading and executing. Executed batches of the ledger are still committed, because aborting their
 	// writes would fail a store that is intact.
 	err error
@@ -208,7 +210,9 @@ func (stages *pipeline) prepareBatch(open *openBatch) {
 		workerCount = 1
 	}
 	open.hasBegunPreparing = true
+	turn := stages.takeWitnessTurn(batch)
 	stages.unlockAndShareWork()
+	turn.addWitnesses(stages.replayer, batch)
 	prepared := stages.replayer.prepareBatch(batch, open.membership, workerCount)
 	stages.mutex.Lock()
 	open.prepared = prepared

@@ -34,7 +34,6 @@ type rowRequester struct {
 
 // prefetchRows continues in the background if it must wait for the disk.
 func (replayer *Replayer) prefetchRows(prepared *Prepared) {
-	replayer.addWitnesses(prepared)
 	prepared.prefetcher = replayer.store.NewPrefetcher()
 	requester := rowRequester{store: replayer.store, catalog: prepared.assumedCatalog, sink: prepared.prefetcher, plans: &replayer.insertPlans}
 	rules, oldestSnapshot := prepared.Batch.Header.Rules(), proof.Height(replayer.oldestSnapshot.Load())

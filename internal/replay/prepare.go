@@ -73,6 +73,7 @@ const minSubmissionsPerWorker, minTransactionsPerWorker = 64, 256
 // the batch's height. No result depends on the state that Prepare reads: it may run
 // for several batches at once, and during Apply.
 func (replayer *Replayer) Prepare(batch *proof.Batch, membership *proof.Membership) *Prepared {
+	replayer.addWitnesses(batch)
 	return replayer.prepareBatch(batch, membership, replayer.options.WorkerCount)
 }
 

@@ -15,13 +15,12 @@ import (
 const maxUndividedOperations, maxWitnessParts = 16, 32
 
 // addWitnesses passes the witnesses of a batch to the store. They only fill caches.
-func (replayer *Replayer) addWitnesses(prepared *Prepared) {
+func (replayer *Replayer) addWitnesses(batch *proof.Batch) {
 	var witnesses [][]byte
-	for i := range prepared.submissions {
-		submission := &prepared.submissions[i]
-		for j := range submission.bodies {
-			for _, attachment := range submission.Transactions[j].Attachments {
-				if attachment.Kind == proof.AttachmentWitness && attachment.Content != nil && submission.bodies[j].rejection == nil {
+	for i := range batch.Submissions {
+		for j := range batch.Submissions[i].Transactions {
+			for _, attachment := range batch.Submissions[i].Transactions[j].Attachments {
+				if attachment.Kind == proof.AttachmentWitness && attachment.Content != nil {
 					witnesses = append(witnesses, attachment.Content)
 				}
 			}
@@ -29,6 +28,31 @@ func (replayer *Replayer) addWitnesses(prepared *Prepared) {
 	}
 	if len(witnesses) > 0 {
 		replayer.store.AddWitnesses(witnesses)
+	}
+}
+
+// witnessTurn orders the witnesses of batches that are prepared at once, because an origin omits what an earlier one has supplied.
+type witnessTurn struct {
+	// previous, unless nil, is closed once the earlier witnesses are added. own is nil for a batch without attachments.
+	previous, own chan struct{}
+}
+
+// takeWitnessTurn requires the pipeline's mutex.
+func (stages *pipeline) takeWitnessTurn(batch *proof.Batch) (turn witnessTurn) {
+	if turn.previous = stages.witnessesAdded; len(batch.EncodeWithContents()) > len(batch.Encoded) {
+		turn.own = make(chan struct{})
+		stages.witnessesAdded = turn.own
+	}
+	return turn
+}
+
+func (turn witnessTurn) addWitnesses(replayer *Replayer, batch *proof.Batch) {
+	if turn.previous != nil {
+		<-turn.previous
+	}
+	if turn.own != nil {
+		replayer.addWitnesses(batch)
+		close(turn.own)
 	}
 }
 

@@ -122,11 +122,8 @@ func (ledger *witnessLedger) replayElsewhere(hasWitnesses bool, warmUpCount proo
 func TestWitnessesReplaceEveryReadOfTheArchive(t *testing.T) {
 	t.Parallel()
 	ledger := newWitnessLedger(t)
-	statements := append([]coldStatement{{"delete of an absent key", func(ledger *coldLedger, id int64) (*table.Schema, txbody.Write) {
-		return ledger.parent, txbody.Write{Kind: txbody.DeferredDelete, Key: append(encodeID(id), 1)}
-	}}}, coldStatements...)
-	for ordinal, statement := range statements {
-		for _, writesPerTransaction := range []int{1, 50}[:min(ordinal+1, 2)] { // The absent keys make the nodes load filters.
+	for _, statement := range coldStatements {
+		for _, writesPerTransaction := range []int{1, 50} {
 			name, byteCount := fmt.Sprintf("%s, writesPerTransaction=%d", statement.name, writesPerTransaction), 0
 			edit := func(transaction *proof.Transaction) {
 				content := ledger.buildWitness(transaction)
@@ -145,7 +142,7 @@ func TestWitnessesReplaceEveryReadOfTheArchive(t *testing.T) {
 	}
 }
 
-func TestWitnessCoversAnOldIdempotencyKey(t *testing.T) {
+func TestWitnessesCoverOldAndAbsentIdempotencyKeys(t *testing.T) {
 	t.Parallel()
 	ledger := newWitnessLedger(t)
 	newTransaction := func(number int) proof.Transaction {
