@@ -130,17 +130,33 @@ func (session *session) newStatementCommand() *cobra.Command {
 }
 
 func (session *session) newExportCommand() *cobra.Command {
-	command := &cobra.Command{Use: "export", Short: "Save an exact table as CSV, with its proof"}
+	command := &cobra.Command{
+		Use:   "export",
+		Short: "Save an exact table, or a whole database and its later changes, as CSV with a proof",
+		Long: "Save an exact table, or a whole database and its later changes, as CSV with a proof.\n" +
+			"To resume an interrupted export of a database, repeat the command.",
+		Example: "  vinterdb-audit --genesis genesis.json export --backup backup/ --database trade --height 812 --changes-to 90000 --output trade/",
+	}
 	var query audit.Query
 	var options auditor.ExportOptions
-	addTableFlag(command, &query)
+	flags := command.Flags()
+	flags.StringVar(&query.Table, "table", "", "`DATABASE.TABLE`, as named at the selected height")
+	flags.StringVar(&query.Database, "database", "", "`name` of a database: exports all its tables, and proves that it had no other")
+	addHeightFlag(command, &query.ChangesTo, "changes-to", "with --database, add every change up to this `height`")
 	addDiscloseFlag(command, &query)
 	addStateFlags(command, &query)
-	command.Flags().StringVar(&options.OutputDirectory, "output", "", "missing or empty `directory` for the export")
-	command.Flags().BoolVar(&options.IsRaw, "raw", false, "do not put an apostrophe before text that a spreadsheet would evaluate")
+	flags.StringVar(&options.OutputDirectory, "output", "", "missing or empty `directory` for the export")
+	flags.BoolVar(&options.IsRaw, "raw", false, "do not put an apostrophe before text that a spreadsheet would evaluate")
 	requireFlags(command, "output")
+	command.MarkFlagsOneRequired("table", "database")
+	command.MarkFlagsMutuallyExclusive("table", "database")
 	session.setOnlineAction(command, func(client *auditor.Client) (*offline.Report, error) {
 		options.Progress = session.progress
+		if flags.Changed("database") {
+			return client.DownloadDatabaseExport(command.Context(), query, options)
+		} else if flags.Changed("changes-to") {
+			return nil, errors.New("--changes-to requires --database")
+		}
 		return client.DownloadExport(command.Context(), query, options)
 	})
 	return command

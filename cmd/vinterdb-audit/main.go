@@ -66,7 +66,7 @@ func (session *session) setAction(command *cobra.Command, action func(arguments 
 	}
 }
 
-// setOnlineAction is setAction for a command that contacts a verifier. It adds the flags for that.
+// setOnlineAction is setAction for a command that contacts a verifier or reads a backup. It adds the flags for that.
 func (session *session) setOnlineAction(command *cobra.Command, action func(*auditor.Client) (*offline.Report, error)) {
 	options := &session.clientOptions
 	command.Args = cobra.NoArgs
@@ -74,20 +74,32 @@ func (session *session) setOnlineAction(command *cobra.Command, action func(*aud
 	command.Flags().StringVar(&options.Token, "token", "", "bearer token (default $VINTERDB_TOKEN)")
 	command.Flags().StringVar(&options.CAFile, "ca-file", "", "PEM `file` with the authority of the verifier's TLS certificate")
 	stallTimeout := command.Flags().Duration("timeout", apiclient.DefaultStallTimeout, "fail if the verifier sends no data for this long")
-	requireFlags(command, "url")
-	session.setAction(command, func([]string) (*offline.Report, error) {
+	backupDirectory := command.Flags().String("backup", "", "`directory` of a backup, in place of --url; needs no running node and no token")
+	command.MarkFlagsOneRequired("url", "backup")
+	command.MarkFlagsMutuallyExclusive("url", "backup")
+	openClient := func() (*auditor.Client, error) {
+		if *stallTimeout <= 0 {
+			return nil, fmt.Errorf("--timeout=%s, expected a positive duration", *stallTimeout)
+		}
+		if command.Flags().Changed("backup") {
+			if isDisclosed, _ := command.Flags().GetBool("disclose"); isDisclosed {
+				return nil, errors.New("--disclose needs --url, because a backup has no keys")
+			}
+			return auditor.OpenBackup(session.genesis, session.trust, *backupDirectory)
+		}
 		options.Token = cmp.Or(options.Token, os.Getenv("VINTERDB_TOKEN"))
 		if options.Token == "" {
 			return nil, errors.New("a token is required: set --token or VINTERDB_TOKEN")
 		}
-		if *stallTimeout <= 0 {
-			return nil, fmt.Errorf("--timeout=%s, expected a positive duration", *stallTimeout)
-		}
-		client, err := auditor.NewClient(session.trust, *options)
+		return auditor.NewClient(session.trust, *options)
+	}
+	session.setAction(command, func([]string) (*offline.Report, error) {
+		client, err := openClient()
 		if err != nil {
 			return nil, err
 		}
 		client.StallTimeout = *stallTimeout
-		return action(client)
+		report, err := action(client)
+		return report, errors.Join(err, client.Close())
 	})
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -18,6 +19,7 @@ func addExportFlags(command *cobra.Command) {
 	var options exportdb.Options
 	flags, runCommand := command.Flags(), command.RunE
 	flags.StringArrayVar(&options.Directories, "export", nil, "verify the export in `directory` and query it offline, read-only; repeat for more tables")
+	flags.Uint64Var((*uint64)(&options.Height), "height", 0, "ledger `height` within the changes of a database's --export (default its first)")
 	genesisPath := flags.String("genesis", "", "genesis `file` against which --export is verified")
 	statementPath := new(string)
 	flags.Func("trusted-statement", "statement `file` to pin when verifying --export", verifycommand.NewPathSetter(statementPath))
@@ -26,19 +28,25 @@ func addExportFlags(command *cobra.Command) {
 		command.MarkFlagsMutuallyExclusive("export", name)
 	}
 	command.RunE = func(_ *cobra.Command, arguments []string) (err error) {
-		if !flags.Changed("export") && !flags.Changed("trusted-statement") {
+		if !flags.Changed("export") && !flags.Changed("trusted-statement") && !flags.Changed("height") {
 			return runCommand(command, arguments)
 		} else if !flags.Changed("export") {
-			return errors.New("--trusted-statement requires --export")
+			return errors.New("--trusted-statement and --height require --export")
+		} else if flags.Changed("height") && options.Height == 0 {
+			return errors.New("--height=0, expected a height from 1")
 		}
 		options.Genesis, options.Trust, err = offline.LoadTrust(*genesisPath, *statementPath)
 		if err != nil {
 			return err
 		}
 		options.Progress = cli.NewProgress(command.ErrOrStderr()).Printf
-		err = exportdb.Serve(command.Context(), options, func(dsn string, exports []*offline.Export) error {
-			for _, export := range exports {
-				command.PrintErrf("Verified table %q at height %d (%s).\n", export.Schema.QualifiedName(), export.Header.Height, export.Header.Timestamp)
+		err = exportdb.Serve(command.Context(), options, func(dsn string, sources []*exportdb.Source) error {
+			for _, source := range sources {
+				timestamp := ""
+				if source.Header != nil {
+					timestamp = fmt.Sprintf(" (%s)", source.Header.Timestamp)
+				}
+				command.PrintErrf("Verified %s at height %d%s.\n", source.Description, source.Height, timestamp)
 			}
 			if err := flags.Set("dsn", dsn); err != nil {
 				return err

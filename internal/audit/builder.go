@@ -175,13 +175,17 @@ type provenState struct {
 	summaries []proof.TableSummary
 }
 
-func (proven provenState) getVersionCount(id table.ID) uint64 {
+func (proven provenState) getSummary(id table.ID) proof.TableSummary {
 	for _, summary := range proven.summaries {
 		if summary.Table == id {
-			return summary.VersionCount
+			return summary
 		}
 	}
-	return 0
+	return proof.TableSummary{Table: id, VersionRoot: merkle.EmptyRoot(), BitmapRoot: merkle.EmptyRoot()}
+}
+
+func (proven provenState) getVersionCount(id table.ID) uint64 {
+	return proven.getSummary(id).VersionCount
 }
 
 func (builder *builder) proveState(height proof.Height) provenState {

@@ -122,8 +122,10 @@ func (builder *changesBuilder) addLiveVersions(changes *claim.TableChanges, span
 	if builder.recordError(err) || snapshot.VersionCount(id) == 0 || snapshot.RowCount(id) > uint64(stream.limit/minRecordBytes) {
 		return
 	}
-	writer := claim.StreamWriter{Output: &stream, VersionTree: builder.State.VersionTree(id)}
-	err = (&exporter{ctx: builder.ctx, store: builder.State, snapshot: snapshot, disclosure: builder.disclosure, id: id, writer: writer}).writeStream()
+	exporter := exporter{ctx: builder.ctx, store: builder.State, disclosure: builder.disclosure, id: id}
+	if err = exporter.selectLiveVersions(snapshot); err == nil {
+		err = exporter.writeStream(&stream)
+	}
 	if !errors.Is(err, errBufferFull) {
 		builder.recordError(err)
 		builder.chargeBytes(len(stream.content), 0)

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
-	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn/keyring"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
@@ -76,15 +75,16 @@ func listDisclosures[Verified rowVisitor](ctx context.Context, prover *Prover, d
 }
 
 // writeDisclosures writes what follows the record of version in an export with disclosures.
-func (exporter *exporter) writeDisclosures(version *state.Version) error {
+func (exporter *exporter) writeDisclosures(version proof.Version) error {
 	if version.IsTombstone {
 		return nil
 	}
-	values := make([]table.Value, len(exporter.disclosedSchema.Columns))
-	if err := exporter.disclosedSchema.DecodeRow(values, version.Row); err != nil {
+	schema := exporter.findDisclosedSchema(&version)
+	values := make([]table.Value, len(schema.Columns))
+	if err := schema.DecodeRow(values, version.Row); err != nil {
 		return err
 	}
-	return exporter.disclosedSchema.VisitCells(values, func(_ *table.ConfidentialRule, cell *table.Cell) error {
+	return schema.VisitCells(values, func(_ *table.ConfidentialRule, cell *table.Cell) error {
 		disclosure, err := exporter.prover.disclosePayload(exporter.ctx, cell)
 		if err == nil {
 			_, err = exporter.writer.Output.Write(claim.AppendStreamDisclosure(nil, disclosure))

@@ -21,6 +21,8 @@ const (
 	PathRows           = "/v1/audit/rows"
 	PathChanges        = "/v1/audit/changes"
 	PathExport         = "/v1/audit/export"
+	PathDatabase       = "/v1/audit/database"
+	PathSegment        = "/v1/audit/database/segment"
 	PathTables         = "/v1/audit/tables"
 	PathTransactions   = "/v1/audit/transactions"
 	PathReplayPlan     = "/v1/audit/replay/plan"
@@ -56,20 +58,31 @@ type endpoint struct {
 	write       func(context.Context, Query, io.Writer) error
 }
 
-// Mount registers the prover's HTTP API.
-func (prover *Prover) Mount(router Router) {
+func (prover *Prover) listEndpoints() map[string]endpoint {
 	const jsonType, streamType = "application/json", "application/octet-stream"
-	for path, target := range map[string]endpoint{
+	return map[string]endpoint{
 		PathStatement:      {prover.documentSlots, jsonType, authorizeAnyToken, encodeResult(prover.ProveStatement)},
 		PathRows:           {prover.documentSlots, jsonType, AuthorizeTable, encodeResult(addSelfCheck(prover, prover.ProveRows))},
 		PathChanges:        {prover.documentSlots, jsonType, AuthorizeTable, encodeResult(addSelfCheck(prover, prover.ProveChanges))},
 		PathExport:         {prover.streamSlots, streamType, AuthorizeTable, prover.WriteExport},
+		PathDatabase:       {prover.documentSlots, jsonType, authorizeAllTables, encodeResult(addSelfCheck(prover, prover.ProveDatabaseExport))},
+		PathSegment:        {prover.segmentSlots, streamType, authorizeAllTables, prover.WriteSegment},
 		PathTables:         {prover.documentSlots, jsonType, authorizeAnyToken, encodeResult(addSelfCheck(prover, prover.ProveTables))},
 		PathTransactions:   {prover.documentSlots, jsonType, authorizeAllTables, encodeResult(addSelfCheck(prover, prover.ProveTransactions))},
 		PathReplayPlan:     {prover.documentSlots, jsonType, authorizeAllTables, encodeResult(prover.planReplay)},
 		PathReplaySnapshot: {prover.streamSlots, streamType, authorizeAllTables, prover.writeSnapshot},
 		PathReplayBatches:  {prover.streamSlots, streamType, authorizeAllTables, prover.writeBatches},
-	} {
+	}
+}
+
+// WriteAnswer writes the response of one of the HTTP paths, for a caller that owns the stores. It needs no token and takes no slot.
+func (prover *Prover) WriteAnswer(ctx context.Context, path string, query Query, output io.Writer) error {
+	return prover.listEndpoints()[path].write(ctx, query, output)
+}
+
+// Mount registers the prover's HTTP API.
+func (prover *Prover) Mount(router Router) {
+	for path, target := range prover.listEndpoints() {
 		router.HandleHTTP("POST "+path, httpapi.ScopeAudit, http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			stream := &responseStream{response: response, contentType: target.contentType}
 			if err := prover.serveRequest(target, stream, request); err != nil {

@@ -28,8 +28,9 @@ const (
 
 // Source is what a Prover reads.
 type Source struct {
-	Ledger   *ledger.Store
-	State    *state.Store
+	Ledger *ledger.Store
+	State  *state.Store
+	// KeyIndex is nil for a backup, which then proves no absence or range.
 	KeyIndex *keyindex.Index
 	// Keyring serves disclosures. If it is nil, the party is a reader of nothing.
 	Keyring *keyring.Keyring
@@ -51,12 +52,13 @@ type Prover struct {
 	trust         *proof.Trust
 	batchRequests *rate.Limiter
 	bitmapPool    *bitmapPool
+	exportPlans   exportPlanCache
 
-	// Each HTTP request holds requestMutex shared, and one slot of either channel.
-	requestMutex               sync.RWMutex
-	documentSlots, streamSlots chan struct{}
-	lifetime                   context.Context
-	endLifetime                context.CancelFunc
+	// Each HTTP request holds requestMutex shared, and one slot of these channels.
+	requestMutex                             sync.RWMutex
+	documentSlots, streamSlots, segmentSlots chan struct{}
+	lifetime                                 context.Context
+	endLifetime                              context.CancelFunc
 }
 
 // NewProver returns a prover, which must be closed before the stores are.
@@ -66,7 +68,7 @@ func NewProver(source Source) *Prover {
 	prover := &Prover{
 		source: source, trust: source.Ledger.Membership().NewTrust(), bitmapPool: &bitmapPool{store: source.State},
 		batchRequests: rate.NewLimiter(rate.Every(batchRequestInterval), 1),
-		documentSlots: make(chan struct{}, maxConcurrentDocuments), streamSlots: make(chan struct{}, maxConcurrentStreams),
+		documentSlots: make(chan struct{}, maxConcurrentDocuments), streamSlots: make(chan struct{}, maxConcurrentStreams), segmentSlots: make(chan struct{}, countExportWorkers()),
 	}
 	prover.lifetime, prover.endLifetime = context.WithCancel(context.Background())
 	return prover
@@ -120,6 +122,9 @@ func (anchor anchor) release() {
 // below height, and is zero before the first quorum.
 func (prover *Prover) acquireAnchor(height proof.Height) anchor {
 	statement, _ := prover.source.GetStatement()
+	if prover.source.KeyIndex == nil {
+		return anchor{statement: statement}
+	}
 	if indexed, found := prover.source.KeyIndex.AcquireAnchor(); found {
 		if indexed.Statement.LastHeight >= min(height, statement.LastHeight) {
 			return anchor{indexed.Statement, indexed}
@@ -139,6 +144,7 @@ func (prover *Prover) waitForAnchor(ctx context.Context, query *Query) (proof.He
 	if query.Time != nil {
 		requiredHeight++ // The proof of a time includes the next header.
 	}
+	requiredHeight = max(requiredHeight, query.ChangesTo)
 	var acquired anchor
 	isCountersigned := prover.waitUntil(ctx, func() bool {
 		acquired.release()

@@ -27,6 +27,10 @@ var (
 type Query struct {
 	// Table is "DATABASE.TABLE", as table.SplitQualifiedName reads it.
 	Table string `json:"table,omitempty"`
+	// Database selects a database export, with the changes up to ChangesTo unless that is 0. Segment is an index of its segments.
+	Database  string       `json:"database,omitempty"`
+	ChangesTo proof.Height `json:"changes_to,omitempty"`
+	Segment   int          `json:"segment,omitempty"`
 	// Index names a secondary index. Empty means the primary key.
 	Index string `json:"index,omitempty"`
 	// Key selects the rows whose leading index columns have these values. Otherwise From and To are

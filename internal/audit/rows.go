@@ -74,6 +74,10 @@ func (builder *builder) proveFirstVersion(id table.ID, key []byte) claim.Version
 }
 
 func (builder *builder) proveKeyRange(schema *table.Schema, selection keyrun.Range) *keyrun.RangeProof {
+	if builder.KeyIndex == nil {
+		builder.recordError(fmt.Errorf("%w: a backup has no key index, so it proves only a key that had a row; export the table to prove an absence or a range", ErrInvalidQuery))
+		return nil
+	}
 	if builder.keyIndex == nil {
 		builder.recordError(fmt.Errorf("%w at height=%d; it has reached height=%d", errNoKeyIndexAnchor, selection.Height, builder.KeyIndex.Height()))
 		return nil

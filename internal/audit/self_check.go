@@ -8,8 +8,6 @@ import (
 	"io"
 
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/claim"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // A path from a damaged tree would look like a forgery to the auditor, so a verifier checks what it serves.
@@ -37,18 +35,17 @@ func addSelfCheck[Verified any, Document verifiable[Verified]](prover *Prover, p
 	}
 }
 
-// writeCheckedStream verifies the version stream of export while it copies it to output.
-func (exporter *exporter) writeCheckedStream(export *claim.VerifiedExport, output io.Writer) error {
+// writeCheckedStream passes the version stream to verify while it copies it to output.
+func (exporter *exporter) writeCheckedStream(output io.Writer, verify func(stream io.Reader) error) error {
 	reader, writer := io.Pipe()
 	checkResult := make(chan error)
 	go func() {
-		err := newSelfCheckError(export.VerifyStream(reader, func([]table.Value) error { return nil }))
+		err := newSelfCheckError(verify(reader))
 		reader.CloseWithError(err)
 		checkResult <- err
 	}()
 	buffered := bufio.NewWriterSize(io.MultiWriter(writer, output), writeChunkBytes)
-	exporter.writer = claim.StreamWriter{Output: buffered, VersionTree: exporter.store.VersionTree(exporter.id)}
-	err := exporter.writeStream()
+	err := exporter.writeStream(buffered)
 	if err == nil {
 		err = buffered.Flush()
 	}

@@ -167,25 +167,33 @@ func AppendStreamDisclosure(buffer []byte, disclosure *Disclosure) []byte {
 	return append(append(canon.AppendBool(buffer, true), disclosure.PayloadKey...), disclosure.Payload...)
 }
 
-// openStreamRow is Payloads.OpenRow for a row of an export, whose disclosures are next in input.
-func (export *VerifiedExport) openStreamRow(input *bufio.Reader, values []table.Value) error {
-	return export.Schema.VisitCells(values, func(rule *table.ConfidentialRule, cell *table.Cell) error {
+// streamOpener reads the disclosures between the records of an export's stream.
+type streamOpener struct {
+	input          *bufio.Reader
+	networkID      proof.Hash
+	hasDisclosures bool
+	counts         *PayloadCounts
+}
+
+// openRow is Payloads.OpenRow for a row whose disclosures are next in the input.
+func (opener *streamOpener) openRow(schema *table.Schema, values []table.Value) error {
+	return schema.VisitCells(values, func(rule *table.ConfidentialRule, cell *table.Cell) error {
 		status := PayloadUndisclosed
-		if export.HasDisclosures {
-			disclosure, err := readStreamDisclosure(input, cell)
+		if opener.hasDisclosures {
+			disclosure, err := readStreamDisclosure(opener.input, cell)
 			if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 				return proof.NewInvalidError("the stream is truncated")
 			} else if err != nil {
 				return err
 			} else if disclosure != nil {
-				plaintext, err := disclosure.decrypt(export.networkID, cell)
+				plaintext, err := disclosure.decrypt(opener.networkID, cell)
 				if err != nil {
 					return err
 				}
-				status = openRule(values, export.Schema, rule, cell, plaintext)
+				status = openRule(values, schema, rule, cell, plaintext)
 			}
 		}
-		export.PayloadCounts[status]++
+		opener.counts[status]++
 		return nil
 	})
 }

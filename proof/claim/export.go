@@ -54,6 +54,7 @@ func (export *VerifiedExport) VerifyStream(stream io.Reader, visit func(values [
 	values := make([]table.Value, len(export.Schema.Columns))
 	export.ImportedRowCount, export.PayloadCounts = 0, PayloadCounts{}
 	input := bufferStream(stream)
+	opener := streamOpener{input: input, networkID: export.networkID, hasDisclosures: export.HasDisclosures, counts: &export.PayloadCounts}
 	return verifyStream(input, export.Summary, true, func(_ proof.VersionIndex, encoded []byte) error {
 		version, err := proof.DecodeVersion(encoded)
 		if err != nil || version.IsTombstone {
@@ -65,7 +66,7 @@ func (export *VerifiedExport) VerifyStream(stream io.Reader, visit func(values [
 		if table.IsImportedRow(version.Row) {
 			export.ImportedRowCount++
 		}
-		if err := export.openStreamRow(input, values); err != nil {
+		if err := opener.openRow(export.Schema, values); err != nil {
 			return err
 		}
 		return visit(values)

@@ -14,11 +14,12 @@ import (
 
 // The document types that this package verifies.
 const (
-	TypeRows         proof.DocumentType = "rows"
-	TypeChanges      proof.DocumentType = "changes"
-	TypeExport       proof.DocumentType = "export"
-	TypeTables       proof.DocumentType = "tables"
-	TypeTransactions proof.DocumentType = "transactions"
+	TypeRows           proof.DocumentType = "rows"
+	TypeChanges        proof.DocumentType = "changes"
+	TypeExport         proof.DocumentType = "export"
+	TypeDatabaseExport proof.DocumentType = "database_export"
+	TypeTables         proof.DocumentType = "tables"
+	TypeTransactions   proof.DocumentType = "transactions"
 )
 
 // StateProof proves the size and root of the table tree at one height.

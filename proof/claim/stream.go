@@ -44,15 +44,28 @@ func verifyStream(stream io.Reader, summary proof.TableSummary, isComplete bool,
 	}
 }
 
+// verifyStreamRange is verifyStream for a stream whose versions must be within [begin, end) and, if hasAll, all of those.
+func verifyStreamRange(stream io.Reader, summary proof.TableSummary, begin, end proof.VersionIndex, hasAll bool, visit func(index proof.VersionIndex, encoded []byte) error) error {
+	var count proof.VersionIndex
+	err := verifyStream(stream, summary, false, func(index proof.VersionIndex, encoded []byte) error {
+		if count++; index < begin || index >= end {
+			return proof.NewInvalidError("version index=%d is outside [%d, %d)", index, begin, end)
+		}
+		return visit(index, encoded)
+	})
+	if err == nil && hasAll && count != end-begin {
+		return proof.NewInvalidError("a change is missing: expected %d versions from index=%d on, actual %d", end-begin, begin, count)
+	}
+	return err
+}
+
 // streamChecker recomputes both roots of a table from a version stream.
 type streamChecker struct {
 	input        *bufio.Reader
 	record       []byte
 	versionCount uint64
 	versions     merkle.Frontier
-	// leaf follows the leaves in bitmap.
-	bitmap merkle.Frontier
-	leaf   proof.BitmapLeaf
+	bitmapHasher
 }
 
 // readVersion returns an empty slice for the last record.
@@ -105,16 +118,28 @@ var zeroSubtreeRoots = func() (roots [64]proof.Hash) {
 	return roots
 }()
 
+// bitmapHasher computes the root of a live bitmap from its leaves in order.
+type bitmapHasher struct {
+	// leaf follows the leaves in bitmap.
+	bitmap merkle.Frontier
+	leaf   proof.BitmapLeaf
+}
+
 // extendBitmap completes the first leafCount leaves. A long gap costs O(log n) hashes.
-func (checker *streamChecker) extendBitmap(leafCount uint64) {
-	if checker.bitmap.Size() == leafCount {
+func (hasher *bitmapHasher) extendBitmap(leafCount uint64) {
+	if hasher.bitmap.Size() == leafCount {
 		return
 	}
-	checker.bitmap.Append(checker.leaf.Hash())
-	checker.leaf = proof.BitmapLeaf{}
-	for level := range merkle.CoverRange(checker.bitmap.Size(), leafCount) {
-		checker.bitmap.AppendSubtree(level, zeroSubtreeRoots[level], nil)
+	hasher.bitmap.Append(hasher.leaf.Hash())
+	hasher.leaf = proof.BitmapLeaf{}
+	for level := range merkle.CoverRange(hasher.bitmap.Size(), leafCount) {
+		hasher.bitmap.AppendSubtree(level, zeroSubtreeRoots[level], nil)
 	}
+}
+
+func (hasher *bitmapHasher) computeRoot(versionCount uint64) proof.Hash {
+	hasher.extendBitmap(proof.CountBitmapLeaves(versionCount))
+	return hasher.bitmap.Root()
 }
 
 func (checker *streamChecker) finish(summary proof.TableSummary, isComplete bool) error {
@@ -126,8 +151,7 @@ func (checker *streamChecker) finish(summary proof.TableSummary, isComplete bool
 	if actual := checker.versions.Root(); actual != summary.VersionRoot {
 		return proof.NewInvalidError("a row is altered: expected version root %s, actual %s", summary.VersionRoot, actual)
 	}
-	checker.extendBitmap(proof.CountBitmapLeaves(summary.VersionCount))
-	if actual := checker.bitmap.Root(); isComplete && actual != summary.BitmapRoot {
+	if actual := checker.computeRoot(summary.VersionCount); isComplete && actual != summary.BitmapRoot {
 		return proof.NewInvalidError("a row is missing or superseded: expected bitmap root %s, actual %s", summary.BitmapRoot, actual)
 	}
 	return nil

@@ -33,18 +33,24 @@ func (writer *csvWriter) writeHeader() error {
 
 func (writer *csvWriter) writeRow(values []table.Value) error {
 	for ordinal, value := range values {
-		switch column := &writer.schema.Columns[ordinal]; {
-		case column.Hidden:
-		case value.IsNull():
-			writer.line = append(writer.line, NullText+","...)
-		case !column.Type.HoldsText() || value.IsSealed():
-			writer.line = append(column.Type.AppendPrintableText(writer.line, value), ',')
-		default:
-			writer.field = column.Type.AppendText(writer.field[:0], value)
-			writer.appendText(writer.field)
+		if column := &writer.schema.Columns[ordinal]; !column.Hidden {
+			writer.appendValue(&column.Type, value)
 		}
 	}
 	return writer.finishLine()
+}
+
+// appendValue appends one field and a comma.
+func (writer *csvWriter) appendValue(columnType *table.Type, value table.Value) {
+	switch {
+	case value.IsNull():
+		writer.line = append(writer.line, NullText+","...)
+	case !columnType.HoldsText() || value.IsSealed():
+		writer.line = append(columnType.AppendPrintableText(writer.line, value), ',')
+	default:
+		writer.field = columnType.AppendText(writer.field[:0], value)
+		writer.appendText(writer.field)
+	}
 }
 
 // appendText appends one field and a comma.

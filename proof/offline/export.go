@@ -16,7 +16,10 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// The files of an export directory. It has exactly one of the two CSV files.
+// PartialProofFileName is the name of the proof file while the export of a database is unfinished.
+const PartialProofFileName = ProofFileName + ".partial"
+
+// The files of a table's export directory. It has exactly one of the two CSV files.
 const (
 	ProofFileName    = "proof.json"
 	VersionsFileName = "versions.bin"
@@ -96,24 +99,32 @@ func (export *Export) ScanRows(visit func(values []table.Value) error) error {
 }
 
 // VerifyRows checks the version stream, and that the CSV file is exactly its rendering.
-func (export *Export) VerifyRows(ctx context.Context, progress ProgressFunc) (*Report, error) {
-	file, err := os.Open(filepath.Join(export.directory, export.CSVFileName))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	comparer := &recordComparer{actual: bufio.NewReaderSize(file, 1<<16), fileName: export.CSVFileName}
-	if err := skipByteOrderMark(comparer.actual); err != nil {
-		return nil, fmt.Errorf("read %s: %w", export.CSVFileName, err)
-	}
-	report, err := export.RenderRows(ctx, export.ScanRows, comparer, progress)
-	if err == nil {
-		err = comparer.checkEnd()
-	}
+func (export *Export) VerifyRows(ctx context.Context, progress ProgressFunc) (report *Report, _ error) {
+	err := compareCSVFile(filepath.Join(export.directory, export.CSVFileName), VersionsFileName, func(comparer io.Writer) (err error) {
+		report, err = export.RenderRows(ctx, export.ScanRows, comparer, progress)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
 	return report, nil
+}
+
+// compareCSVFile fails unless the file at path holds exactly the records that render writes from the stream with streamName.
+func compareCSVFile(path, streamName string, render func(io.Writer) error) error {
+	file, err := openFile(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	comparer := &recordComparer{actual: bufio.NewReaderSize(file, 1<<16), fileName: filepath.Base(path), streamName: streamName}
+	if err := skipByteOrderMark(comparer.actual); err != nil {
+		return fmt.Errorf("read %s: %w", comparer.fileName, err)
+	}
+	if err := render(comparer); err != nil {
+		return err
+	}
+	return comparer.checkEnd()
 }
 
 // RenderRows writes the rows of scan to output, with one Write per CSV record.
@@ -147,9 +158,9 @@ func (export *Export) RenderRows(ctx context.Context, scan func(func([]table.Val
 
 // recordComparer is an io.Writer that fails unless actual holds the same bytes. Each Write is one record.
 type recordComparer struct {
-	actual      *bufio.Reader
-	fileName    string
-	recordCount uint64
+	actual               *bufio.Reader
+	fileName, streamName string
+	recordCount          uint64
 }
 
 func (comparer *recordComparer) Write(record []byte) (int, error) {
@@ -161,7 +172,7 @@ func (comparer *recordComparer) Write(record []byte) (int, error) {
 	for len(expected) > 0 {
 		actual, err := comparer.actual.Peek(min(len(expected), comparer.actual.Size()))
 		if errors.Is(err, io.EOF) || !bytes.HasPrefix(expected, actual) {
-			return 0, proof.NewInvalidError("record %d of %s differs from %s", comparer.recordCount, comparer.fileName, VersionsFileName)
+			return 0, proof.NewInvalidError("record %d of %s differs from %s", comparer.recordCount, comparer.fileName, comparer.streamName)
 		}
 		if err == nil {
 			_, err = comparer.actual.Discard(len(actual))

@@ -17,6 +17,15 @@ type Table struct {
 	EndHeight   proof.Height `json:"end_height,omitempty"`
 }
 
+// describeDefinition omits an end above lastHeight.
+func describeDefinition(definition *history.Definition, parties proof.PartyNames, lastHeight proof.Height) Table {
+	described := Table{SchemaDescription: history.DescribeSchema(definition.Schema, parties), FirstHeight: definition.Start.Height}
+	if definition.End.Height <= lastHeight {
+		described.EndHeight = definition.End.Height
+	}
+	return described
+}
+
 func describeTables(trust *proof.Trust, document *claim.TablesDocument) (*Report, error) {
 	verified, err := document.Verify(trust)
 	if err != nil {
@@ -25,10 +34,7 @@ func describeTables(trust *proof.Trust, document *claim.TablesDocument) (*Report
 	report := describeAnchor(trust, claim.TypeTables, verified.VerifiedAnchor)
 	report.Tables = make([]Table, len(verified.Definitions))
 	for index, definition := range verified.Definitions {
-		report.Tables[index] = Table{SchemaDescription: history.DescribeSchema(definition.Schema, verified.PartyNames), FirstHeight: definition.Start.Height}
-		if definition.End.Height <= report.Height {
-			report.Tables[index].EndHeight = definition.End.Height
-		}
+		report.Tables[index] = describeDefinition(definition, verified.PartyNames, report.Height)
 	}
 	slices.SortStableFunc(report.Tables, func(left, right Table) int { return cmp.Compare(left.Table, right.Table) })
 	report.AddSentence("Up to height %d (%s), tables had the listed definitions. One without an end was in force at that height.", report.Height, report.Time)

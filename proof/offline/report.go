@@ -56,6 +56,12 @@ type Report struct {
 	ImportedRows     []int         `json:"imported_rows,omitempty"`
 	Payloads         PayloadCounts `json:"payloads,omitzero"`
 
+	// These are set for the export of a database, ChangesTo and ChangeCount only if it has changes.
+	Database       string          `json:"database,omitempty"`
+	ChangesTo      proof.Height    `json:"changes_to,omitempty"`
+	ChangeCount    *uint64         `json:"change_count,omitempty"`
+	ExportedTables []ExportedTable `json:"exported_tables,omitzero"`
+
 	Tables       []Table       `json:"tables,omitzero"`
 	Transactions []Transaction `json:"transactions,omitzero"`
 

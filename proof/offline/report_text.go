@@ -27,6 +27,7 @@ func (report *Report) WriteText(output io.Writer) error {
 		writeTextTable(buffered, report.Columns, report.Rows, report.listCells),
 		report.writeChanges(buffered),
 		writeTextTable(buffered, []string{"TABLE", "ID", "FROM", "END", "OWNER", "POLICY"}, report.Tables, Table.listCells),
+		writeTextTable(buffered, []string{"TABLE", "ID", "FROM", "END", "REPLACES", "DEFINITIONS", "ROWS", "CHANGES", "DIRECTORY"}, report.ExportedTables, ExportedTable.listCells),
 		writeTextTable(buffered, []string{"HEIGHT", "TIME", "PARTY", "USER", "OUTCOME", "POSITION", "TRANSACTION"}, report.Transactions, Transaction.listCells))
 	flushErr := buffered.Flush()
 	return cmp.Or(err, flushErr)

@@ -85,17 +85,33 @@ func VerifyPath(ctx context.Context, trust *proof.Trust, path string, progress P
 		return nil, err
 	}
 	if info.IsDir() {
-		export, err := OpenExport(trust, path)
-		if err != nil {
-			return nil, err
-		}
-		return export.VerifyRows(ctx, progress)
+		return verifyDirectory(ctx, trust, path, progress)
 	}
 	content, err := ReadDocumentFile(path)
 	if err != nil {
 		return nil, err
 	}
 	return VerifyDocument(trust, content)
+}
+
+func verifyDirectory(ctx context.Context, trust *proof.Trust, directory string, progress ProgressFunc) (*Report, error) {
+	isDatabase, err := IsDatabaseExport(directory)
+	if err != nil {
+		return nil, err
+	}
+	if isDatabase {
+		export, err := OpenDatabaseExport(trust, directory)
+		if err != nil {
+			return nil, err
+		}
+		export.Progress = progress
+		return export.VerifyAll(ctx, export.VerifySegmentFiles)
+	}
+	export, err := OpenExport(trust, directory)
+	if err != nil {
+		return nil, err
+	}
+	return export.VerifyRows(ctx, progress)
 }
 
 // VerifyDocument verifies a JSON document of any type, or an HTML dispute bundle.
@@ -127,7 +143,7 @@ func VerifyDocument(trust *proof.Trust, content []byte) (*Report, error) {
 		return verifyAs(trust, content, describeTables)
 	case claim.TypeTransactions:
 		return verifyAs(trust, content, describeTransactions)
-	case claim.TypeExport:
+	case claim.TypeExport, claim.TypeDatabaseExport:
 		return nil, errors.New("this file is one part of an export; verify its directory")
 	}
 	return nil, proof.NewInvalidError("unknown document type=%q", documentType)

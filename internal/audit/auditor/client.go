@@ -34,7 +34,10 @@ type Client struct {
 	OmitsTrustedChanges bool
 
 	trust *proof.Trust
-	api   *apiclient.Client
+	// Exactly one of api and localProver is set.
+	api         *apiclient.Client
+	localProver *audit.Prover
+	closeStores func() error
 }
 
 // NewClient validates the options for a verifier's HTTP address. It opens no connection.
@@ -59,6 +62,9 @@ func (body responseBody) Read(buffer []byte) (int, error) {
 
 // sendQuery passes the body of a successful response to consume.
 func (client *Client) sendQuery(ctx context.Context, path string, query audit.Query, consume func(io.Reader) error) (err error) {
+	if client.localProver != nil {
+		return client.runLocalQuery(ctx, path, query, consume)
+	}
 	encoded, err := json.Marshal(query)
 	if err != nil {
 		return err
@@ -67,7 +73,7 @@ func (client *Client) sendQuery(ctx context.Context, path string, query audit.Qu
 	api.StallTimeout = client.StallTimeout
 	response, err := api.SendRequest(ctx, http.MethodPost, path, encoded)
 	if refusal, isRefusal := errors.AsType[*apiclient.StatusError](err); isRefusal && refusal.StatusCode == http.StatusNotFound {
-		return fmt.Errorf("that node does not serve proofs; use the HTTP address of a running verifier: %w", err)
+		return fmt.Errorf("that node does not serve proofs; use the HTTP address of a running verifier that has this release: %w", err)
 	} else if err != nil {
 		return err
 	}
@@ -89,11 +95,16 @@ type Answer struct {
 	Report   *offline.Report
 }
 
-func (client *Client) fetchAnswer(ctx context.Context, path string, query audit.Query, expectedType proof.DocumentType) (*Answer, error) {
+// fetchDocument is fetchJSON for a document that can omit the trusted key changes.
+func (client *Client) fetchDocument(ctx context.Context, path string, query audit.Query) ([]byte, error) {
 	if client.OmitsTrustedChanges {
 		query.KeyChangesAfter = client.trust.PinnedMembershipHash()
 	}
-	content, err := client.fetchJSON(ctx, path, query)
+	return client.fetchJSON(ctx, path, query)
+}
+
+func (client *Client) fetchAnswer(ctx context.Context, path string, query audit.Query, expectedType proof.DocumentType) (*Answer, error) {
+	content, err := client.fetchDocument(ctx, path, query)
 	if err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,11 +22,11 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// ExportOptions configures Client.DownloadExport.
+// ExportOptions configures Client.DownloadExport and Client.DownloadDatabaseExport.
 type ExportOptions struct {
-	// OutputDirectory must be missing or empty.
+	// OutputDirectory must be missing or empty, or hold an unfinished export of the same database.
 	OutputDirectory string
-	// IsRaw selects RawCSVFileName.
+	// IsRaw omits the protection of text against spreadsheet formulas.
 	IsRaw    bool
 	Progress offline.ProgressFunc
 }
@@ -33,11 +34,8 @@ type ExportOptions struct {
 // DownloadExport streams, verifies and stores an export in one pass. Files get their names only after
 // verification has succeeded, the proof file last.
 func (client *Client) DownloadExport(ctx context.Context, query audit.Query, options ExportOptions) (report *offline.Report, err error) {
-	entries, err := os.ReadDir(options.OutputDirectory)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := checkEmptyDirectory(options.OutputDirectory); err != nil {
 		return nil, err
-	} else if len(entries) > 0 {
-		return nil, fmt.Errorf("output directory %s is not empty", options.OutputDirectory)
 	}
 	err = client.sendQuery(ctx, audit.PathExport, query, func(body io.Reader) error {
 		document, stream, err := splitStream(body)
@@ -62,6 +60,17 @@ func (client *Client) DownloadExport(ctx context.Context, query audit.Query, opt
 	return report, err
 }
 
+// checkEmptyDirectory also accepts a missing directory, and one with only the first write of an interrupted database export.
+func checkEmptyDirectory(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if len(entries) > 1 || len(entries) == 1 && !strings.HasPrefix(entries[0].Name(), offline.PartialProofFileName+".") {
+		return fmt.Errorf("output directory %s is not empty", directory)
+	}
+	return nil
+}
+
 // splitStream returns the line of JSON that starts a response, and the remainder.
 func splitStream(body io.Reader) (document []byte, remainder io.Reader, err error) {
 	limited := &io.LimitedReader{R: body, N: offline.MaxDocumentBytes}
@@ -83,11 +92,11 @@ func (export exportWriter) writeFiles(ctx context.Context, document []byte, stre
 	if err := os.MkdirAll(export.directory, 0o777); err != nil {
 		return nil, err
 	}
-	err = export.writeFile(offline.VersionsFileName, func(versionsFile io.Writer) error {
+	err = writeFile(filepath.Join(export.directory, offline.VersionsFileName), func(versionsFile io.Writer) error {
 		scan := func(visit func([]table.Value) error) error {
 			return export.VerifyStream(io.TeeReader(stream, versionsFile), visit)
 		}
-		return export.writeFile(export.CSVFileName, func(csvFile io.Writer) error {
+		return writeFile(filepath.Join(export.directory, export.CSVFileName), func(csvFile io.Writer) error {
 			report, err = export.RenderRows(ctx, scan, csvFile, progress)
 			return err
 		})
@@ -102,9 +111,9 @@ func (export exportWriter) writeFiles(ctx context.Context, document []byte, stre
 }
 
 // writeFile returns an error of writeContent as it is, because that usually concerns the proof and not the file.
-func (export exportWriter) writeFile(name string, writeContent func(io.Writer) error) error {
+func writeFile(path string, writeContent func(io.Writer) error) error {
 	var contentErr error
-	err := durable.StreamFile(vfs.Default, filepath.Join(export.directory, name), func(file io.Writer) error {
+	err := durable.StreamFile(vfs.Default, path, func(file io.Writer) error {
 		buffered := bufio.NewWriterSize(file, 1<<18)
 		contentErr = writeContent(buffered)
 		if contentErr != nil {

@@ -35,14 +35,16 @@ type Options struct {
 	Trust   *proof.Trust
 	// Directories are exports of different tables at one height.
 	Directories []string
+	// Height must be within the range of each export. 0 selects the first height of each.
+	Height proof.Height
 	// Progress must not be nil.
 	Progress offline.ProgressFunc
 }
 
 // Serve verifies and loads the exports, and then calls runClient with the DSN of a private server on
 // loopback. When runClient returns, Serve stops the server and deletes the loaded copy.
-func Serve(ctx context.Context, options Options, runClient func(dsn string, exports []*offline.Export) error) (err error) {
-	exports, err := openExports(options)
+func Serve(ctx context.Context, options Options, runClient func(dsn string, sources []*Source) error) (err error) {
+	sources, err := openSources(options)
 	if err != nil {
 		return err
 	}
@@ -67,52 +69,30 @@ func Serve(ctx context.Context, options Options, runClient func(dsn string, expo
 		return err
 	}
 	defer disclosed.file.Close()
-	for index, export := range exports {
-		if err := loadExport(ctx, node.store, disclosed, export, options.Progress); err != nil {
+	loader := loader{store: node.store, disclosed: disclosed, progress: options.Progress}
+	for index, source := range sources {
+		if err := loader.loadSource(ctx, source); err != nil {
 			return fmt.Errorf("export %s: %w", options.Directories[index], err)
 		}
 	}
 	if node.keyring, err = disclosed.finish(node); err != nil {
 		return err
 	}
-	return serveSQL(ctx, node, exports[0], func(dsn string) error { return runClient(dsn, exports) })
+	return serveSQL(ctx, node, sources[0], func(dsn string) error { return runClient(dsn, sources) })
 }
 
-func openExports(options Options) (exports []*offline.Export, err error) {
-	if len(options.Directories) == 0 {
-		return nil, errors.New("expected at least one export directory")
-	}
-	for _, directory := range options.Directories {
-		export, err := offline.OpenExport(options.Trust, directory)
-		if err != nil {
-			return nil, fmt.Errorf("export %s: %w", directory, err)
-		}
-		for index, other := range exports {
-			if export.Header != other.Header {
-				return nil, fmt.Errorf("exports %s (height=%d) and %s (height=%d) are of different ledger states; export both with one --height",
-					options.Directories[index], other.Header.Height, directory, export.Header.Height)
-			}
-			if export.Schema.ID == other.Schema.ID {
-				return nil, fmt.Errorf("exports %s and %s both hold table %q", options.Directories[index], directory, export.Schema.QualifiedName())
-			}
-		}
-		exports = append(exports, export)
-	}
-	return exports, nil
-}
-
-// serveSQL takes the height and the default database from export.
-func serveSQL(ctx context.Context, node readOnlyNode, export *offline.Export, runClient func(dsn string) error) error {
+// serveSQL takes the height and the default database from source.
+func serveSQL(ctx context.Context, node readOnlyNode, source *Source, runClient func(dsn string) error) error {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
 	client, secret := mysql.NewConfig(), sha256.Sum256([]byte(rand.Text()))
-	client.User, client.Passwd, client.Net, client.Addr, client.DBName = "auditor", rand.Text(), "tcp", listener.Addr().String(), export.Schema.Database
+	client.User, client.Passwd, client.Net, client.Addr, client.DBName = "auditor", rand.Text(), "tcp", listener.Addr().String(), source.database
 	server, err := sql.NewServer(sql.Config{
 		Listener: listener,
-		Engine:   engine.Config{Node: node, AdminUser: client.User, AdminPassword: client.Passwd, PartySecret: secret[:], ExportHeight: export.Header.Height},
+		Engine:   engine.Config{Node: node, AdminUser: client.User, AdminPassword: client.Passwd, PartySecret: secret[:], ExportHeight: source.Height},
 	})
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package exportdb
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
@@ -14,47 +15,68 @@ const (
 	maxBatchBytes    = 4 << 20
 )
 
-// loadExport adds the table of export to store. After an error, store may hold unverified rows.
-func loadExport(ctx context.Context, store *state.Store, disclosed *disclosedValues, export *offline.Export, progress offline.ProgressFunc) error {
-	schema := export.Schema.Clone()
-	schema.ForeignKeys = nil                  // Their parent tables may be absent.
-	schema.Policy.HidesUnreadableRows = false // An export proves all rows.
-	if err := schema.Finalize(); err != nil {
-		return err
-	}
-	if err := createTable(store, schema); err != nil {
-		return err
-	}
-	var writes []state.Write
-	var byteCount int
-	flushWrites := func() error {
-		err := commitBatch(store, func(writer *state.Writer) error {
-			for _, write := range writes {
-				if _, err := writer.Put(schema.ID, schema, write); err != nil {
-					return err
-				}
-			}
-			return ctx.Err()
-		})
-		writes, byteCount = writes[:0], 0
-		progress("verifying and loading %q: %d rows", schema.QualifiedName(), store.Snapshot().RowCount(schema.ID))
-		return err
-	}
-	err := export.ScanRows(func(values []table.Value) error {
-		if err := disclosed.replaceCells(schema, values); err != nil {
+// loader adds the rows of one table after another to store.
+type loader struct {
+	store     *state.Store
+	disclosed *disclosedValues
+	progress  offline.ProgressFunc
+
+	// writes belong to the table with tableID.
+	tableID   table.ID
+	writes    []state.Write
+	byteCount int
+}
+
+// loadSource adds the tables of source. After an error, the store may hold unverified rows.
+func (loader *loader) loadSource(ctx context.Context, source *Source) error {
+	for _, exported := range source.schemas {
+		schema := exported.Clone()
+		schema.ForeignKeys = nil                  // Their parent tables may be absent.
+		schema.Policy.HidesUnreadableRows = false // An export proves all rows.
+		if err := schema.Finalize(); err != nil {
 			return err
 		}
-		write := state.Write{Key: schema.AppendPrimaryKey(nil, values), Data: schema.AppendRow(nil, values), Columns: table.AllColumns}
-		writes, byteCount = append(writes, write), byteCount+len(write.Data)
-		if len(writes) == maxBatchRowCount || byteCount >= maxBatchBytes {
-			return flushWrites()
+		if err := createTable(loader.store, schema); err != nil {
+			return err
 		}
-		return nil
-	})
-	if err != nil {
+	}
+	if err := source.scanRows(ctx, loader); err != nil {
 		return err
 	}
-	return flushWrites()
+	return loader.flushWrites(ctx)
+}
+
+// addRow takes a row under any schema that its table has had up to the loaded one. It modifies values, and copies key.
+func (loader *loader) addRow(ctx context.Context, schema *table.Schema, key []byte, values []table.Value) error {
+	if schema.ID != loader.tableID || len(loader.writes) == maxBatchRowCount || loader.byteCount >= maxBatchBytes {
+		if err := loader.flushWrites(ctx); err != nil {
+			return err
+		}
+	}
+	if err := loader.disclosed.replaceCells(schema, values); err != nil {
+		return err
+	}
+	write := state.Write{Key: bytes.Clone(key), Data: schema.AppendRow(nil, values), Columns: table.AllColumns}
+	loader.tableID, loader.writes, loader.byteCount = schema.ID, append(loader.writes, write), loader.byteCount+len(write.Data)
+	return nil
+}
+
+func (loader *loader) flushWrites(ctx context.Context) error {
+	if len(loader.writes) == 0 {
+		return ctx.Err()
+	}
+	schema := loader.store.Snapshot().Catalog().GetSchema(loader.tableID)
+	err := commitBatch(loader.store, func(writer *state.Writer) error {
+		for _, write := range loader.writes {
+			if _, err := writer.Put(schema.ID, schema, write); err != nil {
+				return err
+			}
+		}
+		return ctx.Err()
+	})
+	loader.writes, loader.byteCount = loader.writes[:0], 0
+	loader.progress("verifying and loading %q: %d rows", schema.QualifiedName(), loader.store.Snapshot().RowCount(schema.ID))
+	return err
 }
 
 func createTable(store *state.Store, schema *table.Schema) error {
