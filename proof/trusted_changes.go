@@ -17,6 +17,15 @@ func (trust *Trust) ExpandKeyChanges(after Hash, changes KeyChanges) (KeyChanges
 	return slices.Concat(trust.pinnedChanges[:count], changes), nil
 }
 
+// NewExpandingTrust is NewTrust for a prover's check of its own documents, which may omit any of the history's key changes. It pins nothing.
+func (history *MembershipHistory) NewExpandingTrust() *Trust {
+	trust := history.NewTrust()
+	for index, applied := range history.changes {
+		trust.pinnedChanges, trust.pinnedHashes = append(trust.pinnedChanges, history.getTrimmedChange(index)), append(trust.pinnedHashes, applied.Membership.Hash)
+	}
+	return trust
+}
+
 func (trust *Trust) resolveKeysAfter(after Hash, changes KeyChanges) (*Membership, error) {
 	expanded, err := trust.ExpandKeyChanges(after, changes)
 	if err != nil {

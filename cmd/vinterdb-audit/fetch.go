@@ -19,14 +19,7 @@ import (
 // setFetchAction is setOnlineAction for a command that can save one verified document.
 func (session *session) setFetchAction(command *cobra.Command, fetch func(*auditor.Client) (*auditor.Answer, error)) {
 	outputPath := command.Flags().String("output", "", "`file` for the proof")
-	isShort := new(bool)
-	if command.Name() != "statement" {
-		command.Flags().BoolVar(isShort, "short", false, "omit the key changes that --trusted-statement has; the proof then verifies only with that or a later one")
-	}
 	session.setOnlineAction(command, func(client *auditor.Client) (*offline.Report, error) {
-		if client.OmitsTrustedChanges = *isShort; *isShort && session.trust.PinnedHeight() == 0 {
-			return nil, errors.New("--short requires --trusted-statement")
-		}
 		answer, err := fetch(client)
 		if err != nil {
 			return nil, err

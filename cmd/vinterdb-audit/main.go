@@ -77,9 +77,16 @@ func (session *session) setOnlineAction(command *cobra.Command, action func(*aud
 	backupDirectory := command.Flags().String("backup", "", "`directory` of a backup, in place of --url; needs no running node and no token")
 	command.MarkFlagsOneRequired("url", "backup")
 	command.MarkFlagsMutuallyExclusive("url", "backup")
+	isShort := new(bool)
+	if command.Name() != "statement" && command.Name() != "replay" {
+		command.Flags().BoolVar(isShort, "short", false, "omit the key changes that --trusted-statement has; the proof then verifies only with that or a later one")
+	}
 	openClient := func() (*auditor.Client, error) {
 		if *stallTimeout <= 0 {
 			return nil, fmt.Errorf("--timeout=%s, expected a positive duration", *stallTimeout)
+		}
+		if *isShort && session.trust.PinnedHeight() == 0 {
+			return nil, errors.New("--short requires --trusted-statement")
 		}
 		if command.Flags().Changed("backup") {
 			if isDisclosed, _ := command.Flags().GetBool("disclose"); isDisclosed {
@@ -98,7 +105,7 @@ func (session *session) setOnlineAction(command *cobra.Command, action func(*aud
 		if err != nil {
 			return nil, err
 		}
-		client.StallTimeout = *stallTimeout
+		client.StallTimeout, client.OmitsTrustedChanges = *stallTimeout, *isShort
 		report, err := action(client)
 		return report, errors.Join(err, client.Close())
 	})

@@ -49,7 +49,7 @@ type rowVisitor interface {
 // listDisclosures opens the rows that a document reports. It takes them from the verification, so it opens none that the
 // document holds only as evidence, such as a row's successor.
 func listDisclosures[Verified rowVisitor](ctx context.Context, prover *Prover, document verifiable[Verified]) ([]claim.Disclosure, error) {
-	verified, err := document.Verify(prover.trust)
+	verified, err := document.Verify(prover.getTrust())
 	if err != nil {
 		return nil, newSelfCheckError(err)
 	}

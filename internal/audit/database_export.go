@@ -124,12 +124,11 @@ func (prover *Prover) WriteSegment(ctx context.Context, query Query, output io.W
 	plan := prover.exportPlans.acquirePlan(exportKey{table.FoldName(query.Database), query.Height, query.ChangesTo, query.Disclose})
 	defer prover.exportPlans.releasePlan(plan)
 	export, err := plan.export.load(func() (*claim.VerifiedDatabaseExport, error) {
-		query.KeyChangesAfter = proof.Hash{}
 		document, err := prover.ProveDatabaseExport(ctx, query)
 		if err != nil {
 			return nil, err
 		}
-		verified, err := document.Verify(prover.trust)
+		verified, err := document.Verify(prover.getTrust())
 		return verified, newSelfCheckError(err)
 	})
 	if err != nil {

@@ -29,7 +29,7 @@ func (prover *Prover) WriteExport(ctx context.Context, query Query, output io.Wr
 	if err != nil {
 		return err
 	}
-	verified, err := document.Verify(prover.trust)
+	verified, err := document.Verify(prover.getTrust())
 	if err != nil {
 		return newSelfCheckError(err)
 	}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -49,7 +50,7 @@ type Source struct {
 // Prover answers queries. It is safe for concurrent use.
 type Prover struct {
 	source        Source
-	trust         *proof.Trust
+	trust         atomic.Pointer[cachedTrust]
 	batchRequests *rate.Limiter
 	bitmapPool    *bitmapPool
 	exportPlans   exportPlanCache
@@ -66,7 +67,7 @@ func NewProver(source Source) *Prover {
 	source.WaitTimeout = cmp.Or(source.WaitTimeout, 5*time.Second)
 	source.MaxDocumentBytes = cmp.Or(source.MaxDocumentBytes, DefaultMaxDocumentBytes)
 	prover := &Prover{
-		source: source, trust: source.Ledger.Membership().NewTrust(), bitmapPool: &bitmapPool{store: source.State},
+		source: source, bitmapPool: &bitmapPool{store: source.State},
 		batchRequests: rate.NewLimiter(rate.Every(batchRequestInterval), 1),
 		documentSlots: make(chan struct{}, maxConcurrentDocuments), streamSlots: make(chan struct{}, maxConcurrentStreams), segmentSlots: make(chan struct{}, countExportWorkers()),
 	}

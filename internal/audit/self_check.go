@@ -16,6 +16,22 @@ type verifiable[Verified any] interface {
 	Verify(*proof.Trust) (Verified, error)
 }
 
+// cachedTrust is valid while the ledger's newest membership has membershipHash.
+type cachedTrust struct {
+	*proof.Trust
+	membershipHash proof.Hash
+}
+
+// getTrust returns a Trust that accepts every document of this prover, also one that omits key changes.
+func (prover *Prover) getTrust() *proof.Trust {
+	memberships, cached := prover.source.Ledger.Membership(), prover.trust.Load()
+	if hash := memberships.Latest().Hash; cached == nil || cached.membershipHash != hash {
+		cached = &cachedTrust{memberships.NewExpandingTrust(), hash}
+		prover.trust.Store(cached)
+	}
+	return cached.Trust
+}
+
 func newSelfCheckError(cause error) error {
 	if cause == nil {
 		return nil
@@ -30,7 +46,7 @@ func addSelfCheck[Verified any, Document verifiable[Verified]](prover *Prover, p
 		if err != nil {
 			return document, err
 		}
-		_, err = document.Verify(prover.trust)
+		_, err = document.Verify(prover.getTrust())
 		return document, newSelfCheckError(err)
 	}
 }

@@ -174,6 +174,9 @@ func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 	n.waitForQuorum(ownVerifier)
 	n.auditDocuments("prove", "--key", "100")
 	n.auditDocuments("export", "--height", earlyHeight)
+	verifier := n.GetNode(ownVerifier)
+	clustertest.RunSuccessfully(t, "vinterdb-audit", "export", "--genesis", n.GenesisFile, "--url", verifier.HTTPURL, "--token", verifier.Token, "--database", "trade",
+		"--height", earlyHeight, "--changes-to", n.queryText(n.OpenDB(prunedNode), "SELECT LEDGER_HEIGHT()"), "--output", t.TempDir())
 
 	// Replay gets the cold rows from the other party, and statements fail.
 	server.IsDown.Store(true)

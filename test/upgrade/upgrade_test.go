@@ -153,6 +153,17 @@ func (f *fixture) requireAuditAndBackup(recordedHeight, height proof.Height) {
 	require.GreaterOrEqual(f.t, f.verifyBackup(backupDirectory).StateHeight, height)
 }
 
+// requireExportFromBackup exports the whole history of the release's backup, and queries its last height.
+func (f *fixture) requireExportFromBackup(height proof.Height) {
+	const query = "SELECT * FROM offers ORDER BY id"
+	history, state := f.t.TempDir(), f.t.TempDir()
+	f.runCommand("vinterdb-audit", "export", "--backup", f.getPath("backup"), "--database=trade", "--height=1", fmt.Sprint("--changes-to=", height), "--output", history)
+	f.runCommand("vinterdb-audit", "export", "--backup", f.getPath("backup"), "--table=trade.offers", "--output", state)
+	expected := f.runCommand("vinterdb", "sql", "--export", state, "-e", query)
+	require.NotEmpty(f.t, expected)
+	require.Equal(f.t, expected, f.runCommand("vinterdb", "sql", "--export", history, fmt.Sprint("--height=", height), "-e", query))
+}
+
 func runOnEachRelease(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	archivePaths, err := filepath.Glob("testdata/*.zip")
@@ -197,6 +208,7 @@ func TestDataDirectoriesAndBackupKeepTheirContent(t *testing.T) {
 	runOnEachRelease(t, func(t *testing.T, f *fixture) {
 		recordedHeight := f.verifyBackup(f.getPath("backup")).StateHeight
 		require.Positive(t, recordedHeight)
+		f.requireExportFromBackup(recordedHeight)
 		f.StartAll()
 		for _, replica := range f.ListNodes(proof.RoleReplica) {
 			f.requireRecordedResults(replica.Name)

@@ -62,6 +62,9 @@ func (body responseBody) Read(buffer []byte) (int, error) {
 
 // sendQuery passes the body of a successful response to consume.
 func (client *Client) sendQuery(ctx context.Context, path string, query audit.Query, consume func(io.Reader) error) (err error) {
+	if client.OmitsTrustedChanges {
+		query.KeyChangesAfter = client.trust.PinnedMembershipHash()
+	}
 	if client.localProver != nil {
 		return client.runLocalQuery(ctx, path, query, consume)
 	}
@@ -95,16 +98,8 @@ type Answer struct {
 	Report   *offline.Report
 }
 
-// fetchDocument is fetchJSON for a document that can omit the trusted key changes.
-func (client *Client) fetchDocument(ctx context.Context, path string, query audit.Query) ([]byte, error) {
-	if client.OmitsTrustedChanges {
-		query.KeyChangesAfter = client.trust.PinnedMembershipHash()
-	}
-	return client.fetchJSON(ctx, path, query)
-}
-
 func (client *Client) fetchAnswer(ctx context.Context, path string, query audit.Query, expectedType proof.DocumentType) (*Answer, error) {
-	content, err := client.fetchDocument(ctx, path, query)
+	content, err := client.fetchJSON(ctx, path, query)
 	if err != nil {
 		return nil, err
 	}

@@ -55,7 +55,7 @@ func (client *Client) startDatabaseExport(ctx context.Context, query *audit.Quer
 	isResumed := err == nil
 	if errors.Is(err, fs.ErrNotExist) {
 		if err = checkEmptyDirectory(options.OutputDirectory); err == nil {
-			document, err = client.fetchDocument(ctx, audit.PathDatabase, *query)
+			document, err = client.fetchJSON(ctx, audit.PathDatabase, *query)
 		}
 	}
 	if err != nil {
