@@ -43,9 +43,10 @@ type exportKey struct {
 
 // exportPlan is what the requests for the segments of one database export share.
 type exportPlan struct {
-	key          exportKey
-	export       lazyValue[claim.VerifiedDatabaseExport]
-	liveVersions sync.Map // From table.ID to *lazyValue[claim.VersionSet].
+	key               exportKey
+	export            lazyValue[claim.VerifiedDatabaseExport]
+	liveVersionsMutex sync.Mutex
+	liveVersions      map[table.ID]*lazyValue[claim.VersionSet]
 
 	// exportPlanCache.mutex guards these.
 	userCount   int
@@ -53,8 +54,12 @@ type exportPlan struct {
 }
 
 func (plan *exportPlan) getLiveVersions(id table.ID) *lazyValue[claim.VersionSet] {
-	stored, _ := plan.liveVersions.LoadOrStore(id, new(lazyValue[claim.VersionSet]))
-	return stored.(*lazyValue[claim.VersionSet]) //nolint:errcheck,forcetypeassert // The map has no other type.
+	plan.liveVersionsMutex.Lock()
+	defer plan.liveVersionsMutex.Unlock()
+	if plan.liveVersions[id] == nil {
+		plan.liveVersions[id] = new(lazyValue[claim.VersionSet])
+	}
+	return plan.liveVersions[id]
 }
 
 // exportPlanCache holds the most recently acquired plans, oldest first.
@@ -66,7 +71,7 @@ type exportPlanCache struct {
 func (cache *exportPlanCache) acquirePlan(key exportKey) *exportPlan {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	plan := &exportPlan{key: key}
+	plan := &exportPlan{key: key, liveVersions: map[table.ID]*lazyValue[claim.VersionSet]{}}
 	if index := slices.IndexFunc(cache.plans, func(cached *exportPlan) bool { return cached.key == key }); index >= 0 {
 		plan = cache.plans[index]
 		cache.plans = slices.Delete(cache.plans, index, index+1)
