@@ -239,6 +239,7 @@ func (event RangeRefused) apply(m *Machine) {
 
 func (event LocalChange) apply(m *Machine) {
 	m.ledger.setHeight(event.LedgerHeight, m.now)
+	m.stream.delay.observeHeight(event.LedgerHeight, m.now)
 	m.isOverloaded = event.IsOverloaded
 	for _, source := range m.sources {
 		source.status.announcements.removeUpTo(event.LedgerHeight)

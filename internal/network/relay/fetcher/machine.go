@@ -68,9 +68,13 @@ type Machine struct {
 	stream        streamState
 	pull          pullState
 	// linkQueueDelay is the last queueDelay of a source outside the party.
-	linkQueueDelay  time.Duration
-	timers          timerSampler
-	hedge           hedgeState
+	linkQueueDelay time.Duration
+	timers         timerSampler
+	hedge          hedgeState
+	// trials delays the next raceForDelay.
+	trials backoff
+	// preferenceTime is the start of the last raceForPreference.
+	preferenceTime  instant
 	logLinksEndTime instant
 
 	// origin is the caller's time at which the machine's clock would have shown 0, had it never stopped.

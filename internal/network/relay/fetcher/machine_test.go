@@ -350,6 +350,33 @@ func TestPartyAvoidsMachinesWithStealTime(t *testing.T) {
 	}
 }
 
+// congestLink delays the batches of slow, but not its timers, by up to 60 ms for a third of the time.
+func (s *simulation) congestLink(slow *host) func() {
+	return func() {
+		if slow.lag == 0 && s.random.IntN(120) == 0 {
+			slow.lag = time.Duration(s.random.IntN(60)) * tick
+		} else if s.random.IntN(60) == 0 {
+			slow.lag = 0
+		}
+	}
+}
+
+func TestPartyAvoidsSourcesWithShortDelays(t *testing.T) {
+	for count := 1; count <= 3; count++ {
+		t.Run(fmt.Sprint("sources=", count), func(t *testing.T) {
+			s := startSimulation(t, nil)
+			var onTick []func()
+			for _, slow := range s.logs[:count] {
+				onTick = append(onTick, s.congestLink(slow))
+			}
+			s.run(time.Duration(count)*5*time.Second, onTick...)
+			actual := s.measure(s.nodes[2], 2*time.Minute, onTick...)
+			require.Less(t, actual.p99, s.roundTrip/2+5*tick)
+			require.Less(t, actual.copies, 1.1)
+		})
+	}
+}
+
 func TestClaimStaysValidAboveThatOfALyingSibling(t *testing.T) {
 	now := time.Unix(0, 0)
 	machine := New(now, 0)

@@ -76,6 +76,9 @@ func (m *Machine) recordReport(source *source, report Reported) {
 	if report.Height != status.Height {
 		status.heightTime = m.now
 	}
+	if report.Height > status.Height && isLogNode(source) && source != m.stream.source && !m.isSuspect(source) {
+		m.stream.delay.addAnnouncement(announcement{report.Height, m.now}, m.ledger.height)
+	}
 	status.Progress, status.reportTime = report.Progress, m.now
 	if report.IsProbeReply && status.isProbed {
 		status.isProbed, status.hasNewReply = false, true

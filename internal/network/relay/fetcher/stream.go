@@ -13,13 +13,14 @@ const (
 	maxSubscriptionGap = 512
 	// These and two round trips end a race whose challenger does not deliver.
 	raceTimeout       = time.Second
-	preferenceTimeout = 200 * time.Millisecond
+	trialStartTimeout = 200 * time.Millisecond
 	// A source behind a longer queue than maxRaceQueueDelay starts no race, which would only lengthen that queue.
 	maxRaceQueueDelay = 200 * time.Millisecond
-	// The delay before a race for a late batch doubles up to maxHedgeDelay while the first stream wins them, as it does after
-	// a lost packet. It returns to lateDelay after hedgeResetDuration without such a race.
+	// The delay before a race for a late batch doubles up to maxHedgeDelay while the first stream wins them within minVainInterval
+	// of each other, as it does on a link that loses packets. It returns to lateDelay after hedgeResetDuration without such a race.
 	maxHedgeDelay      = 200 * time.Millisecond
-	hedgeResetDuration = 10 * time.Second
+	hedgeResetDuration = 6 * time.Second
+	minVainInterval    = time.Second
 	// partyNodeDelay replaces lateDelay if the source that has the batch is no log node.
 	partyNodeDelay = 250 * time.Millisecond
 )
@@ -31,6 +32,7 @@ type streamState struct {
 	height proof.Height
 	race   race
 	lag    lagTrend
+	delay  delayMeter
 	// lateTime is when a batch was last late.
 	lateTime instant
 }
@@ -49,7 +51,10 @@ const (
 	raceForLateBatch raceKind = iota + 1
 	// raceForLead starts when the stream lags persistently. The challenger must deliver what it has announced, and be ahead.
 	raceForLead
-	// raceForPreference starts when the stream's source is not the preferred one. The challenger must only be current.
+	// raceForDelay starts when the stream's batches are often a little late. The challenger must be faster in a trial.
+	raceForDelay
+	// raceForPreference starts when the stream's source is not the preferred one. The challenger must be no slower in a
+	// trial, or only current if that source is no follower.
 	raceForPreference
 )
 
@@ -60,7 +65,10 @@ type race struct {
 	startTime  instant
 	// height is what the challenger must deliver.
 	height proof.Height
+	trial  trial
 }
+
+func (race race) isTrial() bool { return race.kind == raceForDelay || race.kind == raceForPreference }
 
 func (m *Machine) updateStream() {
 	stream := &m.stream
@@ -88,11 +96,9 @@ func (m *Machine) updateStream() {
 		m.startPulling()
 	case challenger == nil:
 		m.startRace()
-	case !m.hasPassed(stream.race.getDeadline()):
-	case stream.race.kind == raceForPreference:
-		m.penalize(challenger)
-		m.resetConnection(challenger)
-	default:
+	case stream.race.isTrial():
+		m.updateTrial()
+	case m.hasPassed(stream.race.getDeadline()):
 		m.abandonSource(challenger)
 	}
 }
@@ -104,7 +110,10 @@ func (race race) getDeadline() instant {
 	case raceForLead:
 		return race.startTime + raceTimeout + roundTrips
 	default:
-		return race.startTime + preferenceTimeout + roundTrips
+		if race.trial.startTime > 0 {
+			return race.trial.startTime + trialDuration
+		}
+		return race.startTime + trialStartTimeout + roundTrips
 	}
 }
 
@@ -117,18 +126,26 @@ func (m *Machine) startRace() {
 		m.probeSource(stream.source) // Its reply shows whether the source or the transfer is slow.
 	}
 	if next := m.findBestSource(m.isHedgeDue); next != nil {
-		stream.race = race{raceForLateBatch, next, m.now, m.ledger.height + 1}
+		stream.race = race{kind: raceForLateBatch, challenger: next, startTime: m.now, height: m.ledger.height + 1}
 	} else if next = m.findBestSource(m.isAheadOfStream); next != nil && stream.lag.periodCount > 0 {
-		stream.race, stream.lag = race{raceForLead, next, m.now, next.status.Height}, lagTrend{}
+		stream.race, stream.lag = race{kind: raceForLead, challenger: next, startTime: m.now, height: next.status.Height}, lagTrend{}
+	} else if next = m.findTrialSource(); next != nil && stream.lag.startTime == 0 {
+		stream.race = race{kind: raceForDelay, challenger: next, startTime: m.now}
 	} else if next = m.findBestSource(isLogNode); next != nil && next != stream.source && m.isResponsive(next) && !m.isPenalized(next) && m.isWorthAMove(next) &&
 		(m.hasPassed(stream.lateTime+lagPeriod) || !isLogNode(stream.source)) { // A second stream would slow one that is catching up.
-		stream.race = race{raceForPreference, next, m.now, 0}
+		stream.race = race{kind: raceForPreference, challenger: next, startTime: m.now}
 	} else {
 		return
 	}
-	if stream.race.challenger.queueDelay > maxRaceQueueDelay {
+	if delay := stream.race.challenger.queueDelay; delay > maxRaceQueueDelay || delay > maxTrialQueueDelay && stream.race.isTrial() && m.isFollower(stream.source) {
 		stream.endRace()
 		return
+	}
+	switch stream.race.kind {
+	case raceForDelay:
+		m.trials.extend(m.now, minTrialInterval, maxTrialInterval)
+	case raceForPreference:
+		m.preferenceTime = m.now
 	}
 	m.hasPassed(stream.race.getDeadline())
 }
@@ -136,8 +153,13 @@ func (m *Machine) startRace() {
 // isWorthAMove keeps a stream on an adequate follower unless preferred is about as fast, so that it does not alternate.
 func (m *Machine) isWorthAMove(preferred *source) bool {
 	current := m.stream.source
-	return !isLogNode(current) || current == m.findLeader() || m.isPenalized(current) || !m.isResponsive(current) ||
-		preferred.status.TimerLateness <= current.status.TimerLateness+minLatenessGain/3
+	return !m.isFollower(current) || m.hasPassed(m.preferenceTime+maxTrialInterval) &&
+		(m.isPenalized(current) || preferred.status.TimerLateness <= current.status.TimerLateness+minLatenessGain/3)
+}
+
+// isFollower reports whether source is a responsive log node of this release that does not lead.
+func (m *Machine) isFollower(source *source) bool {
+	return isLogNode(source) && !source.isPreviousRelease && source != m.findLeader() && m.isResponsive(source)
 }
 
 func (m *Machine) isAheadOfStream(other *source) bool {
@@ -171,15 +193,20 @@ func (m *Machine) isHedgeDue(other *source) bool {
 // decideRace handles a stream's delivery of the batches up to height.
 func (m *Machine) decideRace(deliverer *source, height proof.Height) {
 	stream := &m.stream
+	stream.race.trial.advance(m.now, stream.height)
 	switch race := stream.race; {
 	case deliverer == stream.source:
 		if stream.height = height; race.kind == raceForLateBatch && height >= race.height {
-			m.hedge = hedgeState{min(2*m.getHedgeDelay(), maxHedgeDelay), m.now}
+			previousTime := m.hedge.vainTime
+			m.hedge = hedgeState{m.getHedgeDelay(), m.now}
+			if previousTime > m.now-minVainInterval {
+				m.hedge.delay = min(2*m.hedge.delay, maxHedgeDelay)
+			}
 			stream.endRace()
 		}
 	case deliverer != race.challenger || height < race.height:
-	case race.kind == raceForPreference:
-		if height >= m.ledger.getEarlierHeight(m.now) {
+	case race.isTrial():
+		if m.recordTrialDelivery(height); stream.race.trial.startTime > 0 && (stream.source == nil || !m.isFollower(stream.source)) {
 			*stream = streamState{source: deliverer, height: height}
 		}
 	case height > stream.height:
