@@ -60,14 +60,14 @@ func BenchmarkPacketLoss(b *testing.B) {
 
 var sourcePattern = regexp.MustCompile(`"ledger source changed".*"source":"([\w-]*)"`)
 
-// findLogSource returns the first replica node of party2 that streams from the log, and that log node.
-func (network *network) findLogSource() (replicaName, logName string) {
-	for _, member := range network.ListPartyNodes("party2") {
+// findLogSource returns the first replica node of party that streams from the log, and that log node.
+func (network *network) findLogSource(party string) (replicaName, logName string) {
+	for _, member := range network.ListPartyNodes(party) {
 		if matches := sourcePattern.FindAllStringSubmatch(member.ReadLogTail(1000), -1); len(matches) > 0 && strings.HasPrefix(matches[len(matches)-1][1], "log") {
 			return member.Name, matches[len(matches)-1][1]
 		}
 	}
-	require.FailNow(network.b, "no node of party2 streams from the log")
+	require.FailNow(network.b, "no node of "+party+" streams from the log")
 	return "", ""
 }
 
@@ -78,7 +78,7 @@ func BenchmarkPause(b *testing.B) {
 	network.startLoad("party1-replica1", 200, 800)
 	for _, paused := range []string{"none", "source", "fetcher"} {
 		time.Sleep(2 * time.Second)
-		fetcherName, logName := network.findLogSource()
+		fetcherName, logName := network.findLogSource("party2")
 		observerName := "party2-replica3"
 		if fetcherName == observerName {
 			observerName = "party2-replica2"
@@ -135,6 +135,16 @@ func BenchmarkOutage(b *testing.B) {
 	b.ReportMetric(slowest.Seconds(), "recovery-s")
 }
 
+func (network *network) findLeader() string {
+	for _, name := range []string{"log1", "log2", "log3"} {
+		if *network.WaitForStatus(name, func(status httpapi.Status) bool { return status.Leader != nil }).Leader {
+			return name
+		}
+	}
+	require.FailNow(network.b, "no log node leads")
+	return ""
+}
+
 // BenchmarkHandover stops the leader with SIGTERM ten times, under 500 transactions per second at 30 ms.
 // It reports the median of the slowest commit of each handover.
 func BenchmarkHandover(b *testing.B) {
@@ -143,13 +153,7 @@ func BenchmarkHandover(b *testing.B) {
 	for range 10 {
 		observer := network.startLoad("party1-replica1", 500, 1)
 		time.Sleep(2 * time.Second)
-		var leaderName string
-		for _, name := range []string{"log1", "log2", "log3"} {
-			if *network.WaitForStatus(name, func(status httpapi.Status) bool { return status.Leader != nil }).Leader {
-				leaderName = name
-			}
-		}
-		start := time.Now()
+		leaderName, start := network.findLeader(), time.Now()
 		network.StopNodes(leaderName)
 		time.Sleep(300 * time.Millisecond)
 		slowest := slices.MaxFunc(observer.stop(start), func(first, second commit) int { return cmp.Compare(first.latency, second.latency) })

@@ -75,6 +75,14 @@ func (network *network) startBulkLoad(nodeName string, rate, rowCount, rowBytes 
 	db := network.OpenDB(nodeName)
 	db.SetMaxOpenConns(max(20, rate/4))
 	db.SetMaxIdleConns(max(20, rate/4))
+	return network.startCommits(rate, func(ctx context.Context) error {
+		_, err := db.ExecContext(ctx, buildStatement())
+		return err
+	})
+}
+
+// startCommits calls runTransaction rate times per second, however long it takes.
+func (network *network) startCommits(rate int, runTransaction func(context.Context) error) *load {
 	ctx, stop := context.WithCancel(network.b.Context())
 	started := &load{stopSending: stop}
 	network.b.Cleanup(started.running.Wait)
@@ -85,7 +93,7 @@ func (network *network) startBulkLoad(nodeName string, rate, rowCount, rowBytes 
 			started.running.Go(func() {
 				commitContext, cancel := context.WithTimeout(network.b.Context(), commitTimeout)
 				defer cancel()
-				_, err := db.ExecContext(commitContext, buildStatement())
+				err := runTransaction(commitContext)
 				started.mutex.Lock()
 				defer started.mutex.Unlock()
 				started.commits = append(started.commits, commit{start, time.Since(start), err != nil})
@@ -102,8 +110,8 @@ func (load *load) stop(start time.Time) []commit {
 	return slices.DeleteFunc(slices.Clone(load.commits), func(attempt commit) bool { return attempt.start.Before(start) })
 }
 
-// reportLatencies counts a failed attempt as commitTimeout.
-func reportLatencies(b *testing.B, prefix string, commits []commit) {
+// findQuantile returns milliseconds. It counts a failed attempt as commitTimeout.
+func findQuantile(b *testing.B, commits []commit, fraction float64) float64 {
 	var latencies []time.Duration
 	for _, attempt := range commits {
 		if latencies = append(latencies, attempt.latency); attempt.isFailed {
@@ -112,8 +120,12 @@ func reportLatencies(b *testing.B, prefix string, commits []commit) {
 	}
 	require.NotEmpty(b, latencies)
 	slices.Sort(latencies)
-	for name, index := range map[string]int{"p50": len(latencies) / 2, "p99": len(latencies) * 99 / 100, "max": len(latencies) - 1} {
-		b.ReportMetric(latencies[index].Seconds()*1000, prefix+name+"-ms")
+	return latencies[min(len(latencies)-1, int(fraction*float64(len(latencies))))].Seconds() * 1000
+}
+
+func reportLatencies(b *testing.B, prefix string, commits []commit) {
+	for name, fraction := range map[string]float64{"p50": 0.5, "p99": 0.99, "max": 1} {
+		b.ReportMetric(findQuantile(b, commits, fraction), prefix+name+"-ms")
 	}
 	b.ReportMetric(0, "ns/op")
 }

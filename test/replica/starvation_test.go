@@ -44,7 +44,7 @@ func TestStarvedRelayLeavesTheCommitPathUntilItRecovers(t *testing.T) {
 	})
 	siblingNames := slices.DeleteFunc(slices.Clone(replicaNames), func(name string) bool { return name == relay.Name })
 	db := network.OpenDB(siblingNames[0])
-	executeStatements(t, db, "CREATE TABLE counter (id INT PRIMARY KEY, n INT)", "INSERT INTO counter VALUES (1, 0)")
+	executeStatements(t, db, "CREATE TABLE counter (id INT PRIMARY KEY, n INT)", "INSERT INTO counter VALUES (1, 0), (2, 0)")
 	for range replicasibling.MinMovedConnectionCount {
 		network.Dial(relay.Name, sqlclient.Options{})
 	}
@@ -54,6 +54,7 @@ func TestStarvedRelayLeavesTheCommitPathUntilItRecovers(t *testing.T) {
 		}
 	}()
 
+	writeCount := 0
 	clustertest.WaitUntil(t, func() error {
 		for range 5 {
 			require.NoError(t, network.SignalNodes(syscall.SIGSTOP, relay.Name))
@@ -61,8 +62,14 @@ func TestStarvedRelayLeavesTheCommitPathUntilItRecovers(t *testing.T) {
 			require.NoError(t, network.SignalNodes(syscall.SIGCONT, relay.Name))
 			time.Sleep(10 * time.Millisecond)
 		}
-		require.NoError(t, network.OpenDB(relay.Name).Ping(), "a client without failover must keep its service")
-		_, err := findFetcher(t, network, siblingNames)
+		executeStatements(t, db, "UPDATE counter SET n = n + 1 WHERE id = 2")
+		writeCount++
+		var readCount int
+		var isStale bool
+		err := network.OpenDB(relay.Name).QueryRow("SELECT n, LEDGER_IS_STALE() FROM counter WHERE id = 2").Scan(&readCount, &isStale)
+		require.NoError(t, err, "a client without failover must keep its service")
+		require.True(t, isStale || readCount == writeCount, "the slow node read n=%d after %d commits at its sibling", readCount, writeCount)
+		_, err = findFetcher(t, network, siblingNames)
 		return cmp.Or(checkLogMatches(relay, `"moves_clients":true`), err, checkRefusesClients(t, network, relay))
 	})
 	// Only a node that was detached writes the mark 0.

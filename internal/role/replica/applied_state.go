@@ -69,7 +69,7 @@ func (r *replica) observeBatch(batch *proof.Batch, result *replay.Result) error 
 	if err := r.publishAppliedState(*previous, &batch.Header, isRegistered); err != nil {
 		return err
 	}
-	r.siblings.ObserveApplied(batch, result.Durations.Execute)
+	r.siblings.ObserveApplied(batch, result.Durations.Execute, r.getReplayDelay(batch.Header.Height))
 	if r.applied.Load().finishedJobCount != previous.finishedJobCount {
 		r.siblings.AcknowledgeToAll() // The job's statement waits for this height.
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 // maxWaitingReads is the capacity of replica.waitingReads. Further reads wait to enter it.
@@ -88,7 +89,19 @@ func (r *replica) decideRead(readStart time.Time) (isStale, isDecided bool) {
 	if r.isStale(current) {
 		return true, true
 	}
-	return false, r.hasConfirmation(current, current.mark, readStart) && r.hasReport(current, readStart)
+	return false, r.hasAnsweredCommits(current, readStart) || current.mark != sibling.Attached && r.siblings.HasReadHeight(readStart)
+}
+
+// hasAnsweredCommits reports whether current is known to contain every commit that the party had answered at readStart.
+func (r *replica) hasAnsweredCommits(current *appliedState, readStart time.Time) bool {
+	return r.hasConfirmation(current, current.mark, readStart) && r.hasReport(current, readStart)
+}
+
+// findReadHeight decides a read for a detached sibling. A stopping node has promised to serve none.
+func (r *replica) findReadHeight() (proof.Height, bool) {
+	start := time.Now()
+	current := r.applied.Load()
+	return current.height, !r.isStale(current) && r.hasAnsweredCommits(current, start) && !r.isDraining.Load()
 }
 
 // hasConfirmation reports whether a node with the given applied state and mark may serve a read that began at readStart.

@@ -97,7 +97,8 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	r.leases = lease.NewClient(runtime.Endpoint, r.submitter.log.GetLeader)
 	r.scheduler = contention.NewScheduler(contention.Config{Self: runtime.Self.ID, Leader: r.leases, WaitForHeight: r.WaitForHeight})
 	r.siblings = sibling.NewGroup(sibling.Config{
-		Self: runtime.Self, Endpoint: runtime.Endpoint, WriteMark: r.writeMark, IsCaughtUp: r.isCaughtUp, GetLoad: r.getLoad, Logger: runtime.Logger,
+		Self: runtime.Self, Endpoint: runtime.Endpoint, WriteMark: r.writeMark, IsCaughtUp: r.isCaughtUp, FindReadHeight: r.findReadHeight,
+		GetLoad: r.getLoad, Logger: runtime.Logger,
 	})
 	if err := r.loadAppliedState(); err != nil {
 		return err

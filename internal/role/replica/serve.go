@@ -19,6 +19,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
 	"github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 const (
@@ -94,8 +95,8 @@ func (r *replica) serveSQL(ctx context.Context) error {
 	r.runtime.RegisterGauge("withdrawal", "1 while this slow node has left the commit path, and 2 while it also moves its clients to its siblings.", func() float64 {
 		return float64(r.siblings.GetWithdrawal())
 	})
-	r.runtime.RegisterGauge("replay_cost_seconds", "Recent time of replay's serial stage per transaction. It is equal on equally fast machines.", func() float64 {
-		return r.siblings.GetReplayCost().Seconds()
+	r.runtime.RegisterGauge("machine_delay_seconds", "Mean wait for a core and for replay over the last seconds. It is equal on equally fast machines.", func() float64 {
+		return r.siblings.GetDelay().Seconds()
 	})
 	r.server.Store(server)
 	return server.Serve(ctx)
@@ -113,11 +114,16 @@ func (r *replica) getLoad() sibling.Load {
 	if server := r.server.Load(); server != nil {
 		load.ConnectionCount = server.CountConnections()
 	}
-	nextHeight := r.applied.Load().height + 1
-	if arrivalTime, found := r.partyNode.Subscriber.FindArrivalTime(nextHeight); found {
-		load.ReplayDelay = time.Since(arrivalTime)
-	} else if nextHeight < r.Ledger().Height() { // The subscriber remembers only recent arrivals.
-		load.ReplayDelay = math.MaxInt64
-	}
+	load.ReplayDelay = r.getReplayDelay(r.applied.Load().height + 1)
 	return load
+}
+
+// getReplayDelay returns the time since the batch at height arrived, or 0 if it has not.
+func (r *replica) getReplayDelay(height proof.Height) time.Duration {
+	if arrivalTime, found := r.partyNode.Subscriber.FindArrivalTime(height); found {
+		return time.Since(arrivalTime)
+	} else if height < r.Ledger().Height() { // The subscriber remembers only recent arrivals.
+		return math.MaxInt64
+	}
+	return 0
 }

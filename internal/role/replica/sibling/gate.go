@@ -12,9 +12,9 @@
 //
 // In return, a node serves an unlabeled read only if it has applied everything that was checkpointed
 // MaxCommitDelay before the read began. That covers case 2, and in case 3 it means that the node has seen its
-// mark. While marked, it must have applied everything checkpointed before the read began, which costs
-// a heartbeat interval. It removes the mark through the ledger, so every sibling waits for it again
-// from exactly the height at which it resumes fast reads.
+// mark. While marked, it must have applied a height at which a sibling could have served the read, which costs a
+// round trip to that sibling, or else everything checkpointed before the read began, which costs a heartbeat interval.
+// It removes the mark through the ledger, so every sibling waits for it again from exactly the height at which it resumes fast reads.
 //
 // For case 5, a node whose siblings are all attached must also have applied the height that any one of
 // them reported within ReportLifetime before the read. So one paused node delays neither reads nor,

@@ -31,8 +31,10 @@ type Config struct {
 	WriteMark func(ctx context.Context, node proof.NodeID, mark Mark) error
 	// IsCaughtUp reports whether this node could serve reads without waiting if it were attached.
 	IsCaughtUp func() bool
-	GetLoad    func() Load
-	Logger     *slog.Logger
+	// FindReadHeight returns the height at which this node could serve an unlabeled read now, if there is one.
+	FindReadHeight func() (proof.Height, bool)
+	GetLoad        func() Load
+	Logger         *slog.Logger
 }
 
 // Group is one replica node's link to its siblings. It is safe for concurrent use.
@@ -53,9 +55,11 @@ type Group struct {
 	gate     gate
 	slowness slownessDetector
 	// health is the result of the last period.
-	health health
-	// unsupportedPeriodCount is that of withdrawalInput.
-	unsupportedPeriodCount int
+	health          health
+	withdrawalState withdrawalState
+	readHeights     readHeights
+	// readHeightRequestTime is when a read last requested one.
+	readHeightRequestTime time.Time
 	// skipTimer fires at the skipTime of the first held batch.
 	skipTimer     *time.Timer
 	appliedHeight proof.Height
@@ -115,13 +119,14 @@ func (group *Group) SetMembers(replicas []proof.Node, marks map[proof.NodeID]Mar
 }
 
 // ObserveApplied acknowledges batch, which reads now see, to the siblings that have transactions in it.
-// replayDuration is the time of a stage that does not wait for other goroutines.
-func (group *Group) ObserveApplied(batch *proof.Batch, replayDuration time.Duration) {
+// replayDuration is the time of a stage that does not wait for other goroutines, and replayDelay that since the batch's arrival.
+func (group *Group) ObserveApplied(batch *proof.Batch, replayDuration, replayDelay time.Duration) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	group.batchApplied.Broadcast()
 	group.appliedHeight = batch.Header.Height
-	group.slowness.addReplay(int(batch.Header.TransactionCount), replayDuration)
+	group.slowness.addBatch(int(batch.Header.TransactionCount), replayDuration, replayDelay)
+	group.confirmReadHeights()
 	for index := range batch.Submissions {
 		submission := &batch.Submissions[index]
 		if origin := group.links[submission.Node]; origin != nil && len(submission.Transactions) > 0 {

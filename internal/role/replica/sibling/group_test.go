@@ -14,7 +14,7 @@ func TestBatchIsAcknowledgedOnlyToItsOrigins(t *testing.T) {
 	const origin, idleSibling = 1, 2
 	group := newUnconnectedGroup(Config{})
 	group.links[origin], group.links[idleSibling] = newLink(proof.Node{}), newLink(proof.Node{})
-	group.ObserveApplied(&proof.Batch{Submissions: []proof.Submission{{Node: origin, Transactions: make([]proof.Transaction, 1)}, {Node: idleSibling}}}, 0)
+	group.ObserveApplied(&proof.Batch{Submissions: []proof.Submission{{Node: origin, Transactions: make([]proof.Transaction, 1)}, {Node: idleSibling}}}, 0, 0)
 	require.Len(t, group.links[origin].acknowledgementDue, 1)
 	require.Empty(t, group.links[idleSibling].acknowledgementDue)
 }
@@ -26,7 +26,7 @@ func TestAttachmentsAloneDetachNoUnreachableSibling(t *testing.T) {
 	applyBatch := func(ownMark, siblingMark Mark, commitCount int) (lateSiblings []proof.NodeID) {
 		height++
 		group.SetMembers([]proof.Node{self, unreachable}, map[proof.NodeID]Mark{self.ID: ownMark, unreachable.ID: siblingMark}, format.NewRules(2))
-		group.ObserveApplied(&proof.Batch{Header: proof.Header{Height: height}}, 0)
+		group.ObserveApplied(&proof.Batch{Header: proof.Header{Height: height}}, 0, 0)
 		if commitCount > 0 {
 			group.Hold(height, commitCount, func() {})
 		}

@@ -22,8 +22,11 @@ const (
 	frameRequest
 	frameReport
 	frameRefusal
-	// frameHealth continues with the sender's health. It needs transport.RevisionFormat4.
+	// frameHealth continues with the sender's health. It and the later kinds need transport.RevisionFormat4.
 	frameHealth
+	// The listener answers frameReadHeightRequest with frameReadHeight or frameRefusal.
+	frameReadHeightRequest
+	frameReadHeight
 )
 
 // maxOpenRequests bounds what waits in the socket of a paused sibling.
@@ -31,18 +34,20 @@ const maxOpenRequests = 4
 
 // link is the dialed connection to one sibling. Its channels have a capacity of 1.
 type link struct {
-	peer                                      proof.Node
-	acknowledgementDue, requestDue, healthDue chan struct{}
-	isConnected                               bool
-	stop                                      context.CancelFunc // nil until Run starts the link
+	peer                                                     proof.Node
+	acknowledgementDue, requestDue, readHeightDue, healthDue chan struct{}
+	isConnected                                              bool
+	stop                                                     context.CancelFunc // nil until Run starts the link
 	// health arrived at healthTime.
-	health        health
-	healthTime    time.Time
-	reportsHealth bool
+	health           health
+	healthTime       time.Time
+	isCurrentRelease bool
 }
 
 func newLink(peer proof.Node) *link {
-	return &link{peer: peer, acknowledgementDue: make(chan struct{}, 1), requestDue: make(chan struct{}, 1), healthDue: make(chan struct{}, 1)}
+	return &link{
+		peer: peer, acknowledgementDue: make(chan struct{}, 1), requestDue: make(chan struct{}, 1), readHeightDue: make(chan struct{}, 1), healthDue: make(chan struct{}, 1),
+	}
 }
 
 func sendSignal(channel chan<- struct{}) {
@@ -62,9 +67,9 @@ func (group *Group) setConnected(sibling *link, isConnected bool) {
 }
 
 func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *link) error {
-	reportsHealth := conn.Revision() >= transport.RevisionFormat4
+	isCurrentRelease := conn.Revision() >= transport.RevisionFormat4
 	group.mutex.Lock()
-	sibling.reportsHealth = reportsHealth
+	sibling.isCurrentRelease = isCurrentRelease
 	group.mutex.Unlock()
 	group.setConnected(sibling, true)
 	defer group.setConnected(sibling, false)
@@ -81,20 +86,25 @@ func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *
 				return errors.New("a report answers no request")
 			}
 			requestTime := <-requestTimes
-			if kind == frameReport {
+			switch kind {
+			case frameReport:
 				group.addReport(report{height, requestTime, time.Now()})
+			case frameReadHeight:
+				group.addReadHeight(readHeight{height, requestTime})
 			}
-			if len(requestTimes) == maxOpenRequests-1 {
-				sendSignal(answered)
-			}
+			sendSignal(answered)
 		}
 	})
 	directions.Go(func() error {
 		err := group.sendHeight(conn, frameAcknowledgement)
 		for err == nil {
-			var requestDue <-chan struct{}
+			var requestDue, readHeightDue <-chan struct{}
 			if len(requestTimes) < maxOpenRequests {
 				requestDue = sibling.requestDue
+			}
+			// One request serves all the reads that began during the previous one.
+			if len(requestTimes) == 0 && isCurrentRelease {
+				readHeightDue = sibling.readHeightDue
 			}
 			select {
 			case <-ctx.Done():
@@ -103,12 +113,15 @@ func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *
 			case <-sibling.acknowledgementDue:
 				err = group.sendHeight(conn, frameAcknowledgement)
 			case <-sibling.healthDue:
-				if reportsHealth {
+				if isCurrentRelease {
 					err = group.sendHeight(conn, frameHealth)
 				}
 			case <-requestDue:
 				requestTimes <- time.Now()
 				err = group.sendHeight(conn, frameRequest)
+			case <-readHeightDue:
+				requestTimes <- time.Now()
+				err = group.sendHeight(conn, frameReadHeightRequest)
 			}
 		}
 		return err
@@ -123,7 +136,10 @@ func (group *Group) serveSibling(_ context.Context, conn *transport.Conn) error 
 	for {
 		kind, _, err := group.receiveHeight(conn)
 		switch {
-		case err != nil || kind != frameRequest:
+		case err != nil:
+		case kind == frameReadHeightRequest:
+			err = group.sendReadHeight(conn)
+		case kind != frameRequest:
 		case time.Since(group.startTime) <= MaxCommitDelay:
 			// The previous process may have acknowledged more. After MaxCommitDelay, every reader has that anyway.
 			err = group.sendHeight(conn, frameRefusal)
@@ -136,11 +152,22 @@ func (group *Group) serveSibling(_ context.Context, conn *transport.Conn) error 
 	}
 }
 
+func (group *Group) sendReadHeight(conn *transport.Conn) error {
+	height, found := group.config.FindReadHeight()
+	if !found {
+		return group.sendHeight(conn, frameRefusal)
+	}
+	return conn.Send(frameReadHeight, canon.AppendUvarint(nil, height))
+}
+
 func (group *Group) sendHeight(conn *transport.Conn, kind byte) error {
 	group.mutex.Lock()
 	payload := canon.AppendUvarint(nil, group.appliedHeight)
 	if kind == frameHealth {
-		payload = canon.AppendUvarint(canon.AppendBool(payload, group.health.isHealthy), uint64(group.health.replayCost))
+		payload = canon.AppendBool(payload, group.health.isSlow)
+		for _, duration := range []time.Duration{group.health.delay, group.health.queueDelay, group.health.replayCost} {
+			payload = canon.AppendVarint(payload, duration)
+		}
 	}
 	group.mutex.Unlock()
 	return conn.Send(kind, payload)
@@ -156,7 +183,7 @@ func (group *Group) receiveHeight(conn *transport.Conn) (kind byte, _ proof.Heig
 	height := proof.Height(reader.ReadUvarint())
 	var received health
 	if kind == frameHealth {
-		received = health{reader.ReadBool(), time.Duration(reader.ReadUvarint())}
+		received = health{reader.ReadBool(), time.Duration(reader.ReadVarint()), time.Duration(reader.ReadVarint()), time.Duration(reader.ReadVarint())}
 	}
 	if err := reader.Finish(); err != nil {
 		return 0, 0, err

@@ -58,7 +58,7 @@ func (group *Group) HasReport(appliedHeight proof.Height, confirmedTime, readSta
 	return group.reports.Load().allowsRead(appliedHeight, confirmedTime, readStart)
 }
 
-// ReportAdded returns a channel that is closed when a result of HasReport may have changed.
+// ReportAdded returns a channel that is closed when a result of HasReport or HasReadHeight may have changed.
 func (group *Group) ReportAdded() <-chan struct{} { return group.reportAdded.Changed() }
 
 func (group *Group) addReport(added report) {

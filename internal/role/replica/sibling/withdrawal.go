@@ -9,11 +9,16 @@ import (
 
 const (
 	sampleInterval = 20 * time.Millisecond
-	// healthLifetime is how long a sibling counts as healthy after it has said so.
+	// healthLifetime is how long a sibling's health counts after its arrival.
 	healthLifetime = 4 * minPeriodDuration
-	// maxGracePeriodCount is how many periods a withdrawal outlasts the health of the attached siblings. A sibling near the
-	// threshold changes its health every few periods.
-	maxGracePeriodCount = windowPeriodCount
+	// previousReleaseDelay replaces the delay of a sibling that reports no health. It detaches itself while it lacks CPU time.
+	previousReleaseDelay = 15 * time.Millisecond
+	// maxGracePeriodCount is how many periods a withdrawal outlasts the last healthy sibling.
+	maxGracePeriodCount = 20
+	// minOverloadDelay is the least health.queueDelay of a sibling that has taken more clients than it can serve.
+	minOverloadDelay = 25 * time.Millisecond
+	// After that, the node moves no clients for overloadPeriodCount periods.
+	overloadPeriodCount = 60
 	// MinMovedConnectionCount keeps a node ready whose few connections are no load.
 	MinMovedConnectionCount = 8
 )
@@ -31,38 +36,51 @@ const (
 	MovingClients
 )
 
-// withdrawalInput is the situation at the end of a period.
-type withdrawalInput struct {
-	previous                                    Withdrawal
-	isSlow, wasLastPeriodSlow                   bool
-	healthyCount, siblingCount, connectionCount int
-	// attachedCount includes unhealthy siblings. unsupportedPeriodCount counts the consecutive periods without a healthy one.
-	attachedCount, unsupportedPeriodCount int
+// siblingSummary describes the connected and attached siblings.
+type siblingSummary struct {
+	// healthyCount of the attachedCount have lately reported that they are not slow.
+	attachedCount, healthyCount int
+	// health has the lowest delays of a healthy one, or else maxPeriodDelay, and the highest replay cost.
+	health
 }
 
-// chooseWithdrawal starts to move clients only to at least half of the party's nodes, so that they do not all end up
-// on one, and only while the node still shows its slowness.
-func (input withdrawalInput) chooseWithdrawal() Withdrawal {
-	switch {
-	case !input.isSlow || input.attachedCount == 0 || input.unsupportedPeriodCount > maxGracePeriodCount:
-		return Serving
-	case input.healthyCount == 0:
-		return input.previous
-	case input.previous == MovingClients,
-		input.wasLastPeriodSlow && 2*input.healthyCount > input.siblingCount && input.connectionCount >= MinMovedConnectionCount:
-		return MovingClients
+// withdrawalState does no I/O. The zero value is Serving.
+type withdrawalState struct {
+	withdrawal Withdrawal
+	// unsupportedPeriodCount counts the consecutive periods without a healthy sibling.
+	unsupportedPeriodCount int
+	// blockedPeriodCount more periods pass before the node moves clients again.
+	blockedPeriodCount int
+}
+
+// endPeriod moves clients only while the node still shows its slowness, and a sibling would serve them sooner.
+func (state *withdrawalState) endPeriod(own health, wasPeriodSlow bool, connectionCount int, siblings siblingSummary) {
+	if state.unsupportedPeriodCount++; siblings.healthyCount > 0 {
+		state.unsupportedPeriodCount = 0
 	}
-	return LeftCommitPath
+	state.blockedPeriodCount = max(0, state.blockedPeriodCount-1)
+	areSiblingsOverloaded := siblings.queueDelay > max(minOverloadDelay, own.delay+own.queueDelay)
+	switch {
+	case !own.isSlow || siblings.attachedCount == 0 || state.unsupportedPeriodCount > maxGracePeriodCount:
+		state.withdrawal = Serving
+	case siblings.healthyCount == 0:
+	case state.withdrawal == MovingClients && areSiblingsOverloaded:
+		state.withdrawal, state.blockedPeriodCount = LeftCommitPath, overloadPeriodCount
+	case wasPeriodSlow && !areSiblingsOverloaded && state.blockedPeriodCount == 0 && connectionCount >= MinMovedConnectionCount:
+		state.withdrawal = MovingClients
+	default:
+		state.withdrawal = max(state.withdrawal, LeftCommitPath)
+	}
 }
 
 // GetWithdrawal takes no lock.
 func (group *Group) GetWithdrawal() Withdrawal { return Withdrawal(group.withdrawal.Load()) }
 
-// GetReplayCost returns the replay time per transaction in the last period that had any.
-func (group *Group) GetReplayCost() time.Duration {
+// GetDelay returns the node's mean wait for a core and for replay.
+func (group *Group) GetDelay() time.Duration {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
-	return group.health.replayCost
+	return group.slowness.meanDelay
 }
 
 // watchSlowness runs until ctx ends. A healthy node with an idle ledger takes no samples.
@@ -83,40 +101,45 @@ func (group *Group) watchSlowness(ctx context.Context) {
 		if group.slowness.addSample(elapsed, elapsed-sampleInterval, load) {
 			group.updateWithdrawal(time.Now(), load.ConnectionCount)
 		}
-		isSettled = group.slowness.isSettled() && group.slowness.current.duration == 0
+		isSettled = group.slowness.isSettled()
 		group.mutex.Unlock()
 	}
 }
 
-// updateWithdrawal ends a period. It requires the mutex.
-func (group *Group) updateWithdrawal(now time.Time, connectionCount int) {
-	var healthyCount, attachedCount int
-	var siblingCost time.Duration
+// summarizeSiblings requires the mutex.
+func (group *Group) summarizeSiblings(now time.Time) siblingSummary {
+	summary := siblingSummary{health: health{delay: maxPeriodDelay, queueDelay: maxPeriodDelay}}
 	for id, sibling := range group.links {
-		sendSignal(sibling.healthDue)
 		if !sibling.isConnected || group.gate.siblings[id].mark != Attached {
 			continue
 		}
-		attachedCount++
-		// A sibling of the previous release reports no health, but detaches itself while it lacks CPU time.
-		if !sibling.reportsHealth || sibling.health.isHealthy && now.Sub(sibling.healthTime) <= healthLifetime {
-			healthyCount++
-			siblingCost = max(siblingCost, sibling.health.replayCost)
+		summary.attachedCount++
+		reported := sibling.health
+		if !sibling.isCurrentRelease {
+			reported = health{delay: previousReleaseDelay}
+		} else if reported.isSlow || now.Sub(sibling.healthTime) > healthLifetime {
+			continue
 		}
+		summary.healthyCount++
+		summary.delay, summary.queueDelay = min(summary.delay, reported.delay), min(summary.queueDelay, reported.queueDelay)
+		summary.replayCost = max(summary.replayCost, reported.replayCost)
 	}
-	if group.unsupportedPeriodCount++; healthyCount > 0 {
-		group.unsupportedPeriodCount = 0
+	return summary
+}
+
+// updateWithdrawal ends a period. It requires the mutex.
+func (group *Group) updateWithdrawal(now time.Time, connectionCount int) {
+	siblings, state := group.summarizeSiblings(now), &group.withdrawalState
+	group.health = group.slowness.endPeriod(siblings.health)
+	state.endPeriod(group.health, group.slowness.wasLastPeriodSlow(), connectionCount, siblings)
+	for _, sibling := range group.links {
+		sendSignal(sibling.healthDue)
 	}
-	group.health = group.slowness.endPeriod(siblingCost)
-	previous := group.GetWithdrawal()
-	input := withdrawalInput{
-		previous: previous, isSlow: group.slowness.isSlow, wasLastPeriodSlow: group.slowness.wasLastPeriodSlow(), connectionCount: connectionCount,
-		healthyCount: healthyCount, attachedCount: attachedCount, siblingCount: len(group.links), unsupportedPeriodCount: group.unsupportedPeriodCount,
-	}
-	if next := input.chooseWithdrawal(); next != previous {
+	if next := state.withdrawal; next != group.GetWithdrawal() {
 		group.withdrawal.Store(int32(next))
 		group.changed.Broadcast()
 		group.config.Logger.Warn("the share of this node's work changed", "is_withdrawn", next != Serving, "moves_clients", next == MovingClients,
-			"healthy_sibling_count", healthyCount, "replay_cost", group.health.replayCost, "sibling_replay_cost", siblingCost)
+			"healthy_sibling_count", siblings.healthyCount, "delay", group.slowness.meanDelay, "sibling_delay", siblings.delay, "sibling_queue_delay", siblings.queueDelay,
+			"replay_cost", group.health.replayCost, "sibling_replay_cost", siblings.replayCost)
 	}
 }
