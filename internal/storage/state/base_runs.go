@@ -106,6 +106,11 @@ func (runs *BaseRuns) load(store *Store) error {
 	for _, run := range runs.retired {
 		isListed[run.String()] = run.obsoleteTime == 0
 	}
+	if err == nil && store.boundaries.role == BuildsBaseRuns {
+		for _, base := range runs.ListDueMerges() { // Their files let them resume.
+			isListed[keyrun.Span{FirstBase: findMergeInputs(runs.active, base)[0].FirstBase, LastBase: base}.String()] = true
+		}
+	}
 	if err == nil {
 		err = runs.storage.RemoveFiles(func(span string, _ bool) bool { return !isListed[span] })
 	}
@@ -322,15 +327,35 @@ func (runs *BaseRuns) Open(ctx context.Context, descriptor keyrun.BaseRun) (_ *b
 	return nil, fmt.Errorf("%w %s", ErrRunNotBuilt, descriptor.Span)
 }
 
+// Obsolete runs take several times the space of the active ones, in proportion to their bases. So only the newest stay for
+// the whole retention: those with as many bases as the active runs, or with minKeptBaseCount.
+const minKeptBaseCount, excessRetention = 256, 15 * time.Minute
+
+// listExpiredRuns takes the retired runs in the order of their retirement.
+func listExpiredRuns(retired []*retiredRun, activeBaseCount uint64, now time.Time, retention time.Duration) (expired []*retiredRun) {
+	var baseCount uint64
+	for _, run := range slices.Backward(retired) {
+		if run.obsoleteTime == 0 {
+			continue
+		} else if baseCount += run.LastBase - run.FirstBase + 1; baseCount > max(activeBaseCount, minKeptBaseCount) {
+			retention = min(retention, excessRetention)
+		}
+		if now.Sub(run.obsoleteTime.Time()) >= retention {
+			expired = append(expired, run)
+		}
+	}
+	return expired
+}
+
 // RemoveObsolete deletes from the archive the retired runs that countersigned, a list of runs in effect, has replaced for
-// retention, and that nothing in this process reads. Calls must not overlap.
+// retention or that exceed their space, and that nothing in this process reads. Calls must not overlap.
 func (runs *BaseRuns) RemoveObsolete(ctx context.Context, countersigned []keyrun.BaseRun, now time.Time, retention time.Duration) error {
 	if err := runs.markObsolete(countersigned, now); err != nil {
 		return err
 	}
-	_, retired := runs.getLists()
-	for _, run := range retired {
-		if run.obsoleteTime == 0 || now.Sub(run.obsoleteTime.Time()) < retention || run.readers.Value() != nil {
+	active, retired := runs.getLists()
+	for _, run := range listExpiredRuns(retired, keyrun.CountBases(describeRuns(active)), now, retention) {
+		if run.readers.Value() != nil {
 			continue
 		}
 		if err := runs.storage.Remove(ctx, run.BaseRun); err != nil {

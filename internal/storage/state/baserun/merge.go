@@ -2,10 +2,13 @@ package baserun
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
 	"iter"
 	"maps"
 	"slices"
 
+	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/pacing"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
@@ -13,7 +16,28 @@ import (
 )
 
 // Merge writes the union of inputs, which are adjacent and start with the oldest. It streams them past the archive's cache.
+// It continues an interrupted call from its last checkpoint.
 func (storage *Storage) Merge(ctx context.Context, inputs []*Run, pacer *pacing.Pacer) (*Run, error) {
+	var descriptors []byte
+	for _, run := range inputs {
+		descriptors = run.Append(descriptors)
+	}
+	span := keyrun.Span{FirstBase: inputs[0].FirstBase, LastBase: inputs[len(inputs)-1].LastBase}
+	resumed, fresh := storage.newWriter(span, pacer), storage.newWriter(span, pacer)
+	resumed.inputHash = sha256.Sum256(descriptors)
+	if fresh.inputHash = resumed.inputHash; resumed.loadCheckpoint() {
+		// Opening the run finds damage to the partial directory.
+		if run, err := resumed.mergeRuns(ctx, inputs); !errors.Is(err, durable.ErrCorrupt) {
+			return run, err
+		}
+	}
+	if err := fresh.removeCheckpoint(); err != nil {
+		return nil, err
+	}
+	return fresh.mergeRuns(ctx, inputs)
+}
+
+func (writer *Writer) mergeRuns(ctx context.Context, inputs []*Run) (*Run, error) {
 	indexes, last := ListIndexes(inputs), inputs[len(inputs)-1]
 	ids := slices.SortedFunc(maps.Keys(indexes), keyrun.BaseSectionID.Compare)
 	streams := map[*Run]*pageStream{}
@@ -21,9 +45,9 @@ func (storage *Storage) Merge(ctx context.Context, inputs []*Run, pacer *pacing.
 		streams[run] = &pageStream{ctx: ctx}
 		defer streams[run].close()
 	}
-	return storage.Write(ctx, keyrun.Span{FirstBase: inputs[0].FirstBase, LastBase: last.LastBase}, last.LastHeight, pacer, func(writer *Writer) error {
+	return writer.write(ctx, last.LastHeight, func(writer *Writer) error {
 		for _, id := range ids {
-			if catalog.IsExpiredKeyBucket(id.Table, ids[len(ids)-1].Table) {
+			if catalog.IsExpiredKeyBucket(id.Table, ids[len(ids)-1].Table) || writer.isResuming && id != writer.section.BaseSectionID {
 				continue
 			}
 			sections := indexes[id].sections
@@ -32,6 +56,9 @@ func (storage *Storage) Merge(ctx context.Context, inputs []*Run, pacer *pacing.
 				sources[ordinal] = &cursor{section: section, readPage: streams[section.run].readPage}
 			}
 			merger := sortedrun.MergeSources(sources)
+			if writer.isResuming {
+				merger.Select(sortedrun.Selection{Lower: append(slices.Clone(writer.lastKey), 0)})
+			}
 			if err := writer.WriteSection(id, sections[len(sections)-1].Filtering, merger.Next); err != nil {
 				return err
 			}

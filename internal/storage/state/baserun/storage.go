@@ -68,15 +68,17 @@ type Storage struct {
 	startMutex  sync.Mutex
 	loadSlots   chan struct{}
 	switchCount atomic.Uint64
+	// objectsPerCheckpoint counts the objects of leaves. Only tests change it.
+	objectsPerCheckpoint int
 }
 
 // NewStorage performs no I/O.
 func NewStorage(options Options) *Storage {
-	const maxFilterLoads = 4
+	const maxFilterLoads, objectsPerCheckpoint = 4, 32
 	if options.OnDamage == nil {
 		options.OnDamage = func(error) {}
 	}
-	storage := &Storage{Options: options, loadSlots: make(chan struct{}, maxFilterLoads)}
+	storage := &Storage{Options: options, loadSlots: make(chan struct{}, maxFilterLoads), objectsPerCheckpoint: objectsPerCheckpoint}
 	storage.lifetime, storage.endLifetime = context.WithCancel(context.Background())
 	return storage
 }

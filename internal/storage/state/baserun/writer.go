@@ -10,8 +10,9 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sync"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/pacing"
@@ -29,17 +30,21 @@ const maxUploads = 2
 // Writer encodes the sections of one run, in bounded memory. The first error makes later calls no-ops.
 type Writer struct {
 	storage *Storage
-	ctx     context.Context
-	pacer   *pacing.Pacer
-	span    keyrun.Span
-	err     error
+	// ctx ends with the first error of an upload.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	pacer  *pacing.Pacer
+	span   keyrun.Span
+	err    error
 
-	sections      []keyrun.BaseSection
-	section       keyrun.BaseSection
-	filtering     Filtering
-	pageTree      merkle.Frontier
-	directory     *bufio.Writer
-	directoryHash hash.Hash
+	sections        []keyrun.BaseSection
+	section         keyrun.BaseSection
+	filtering       Filtering
+	pageTree        merkle.Frontier
+	directory       *bufio.Writer
+	directoryHash   hash.Hash
+	file            vfs.File
+	directoryLength uint64
 
 	leaf      keyrun.LeafWriter
 	lastKey   []byte
@@ -50,8 +55,15 @@ type Writer struct {
 	buffer    []byte
 
 	leafOutput, filterOutput objectOutput
-	uploads                  *errgroup.Group
+	uploads                  sync.WaitGroup
+	uploadSlots              chan struct{}
 	idleBuilders             chan *archive.ObjectBuilder
+
+	// inputHash is zero unless the writer saves checkpoints. isResuming is set until WriteSection continues the section of one.
+	inputHash  proof.Hash
+	isResuming bool
+	// packFilters has each filter of filterOutput as bytes.
+	packFilters []byte
 }
 
 // objectOutput is the object of one kind that is being filled.
@@ -65,26 +77,58 @@ type objectOutput struct {
 
 // Write durably stores the run whose sections fill adds, and opens it. It waits out outages of the archive.
 func (storage *Storage) Write(ctx context.Context, span keyrun.Span, lastHeight proof.Height, pacer *pacing.Pacer, fill func(*Writer) error) (*Run, error) {
-	writer := &Writer{
+	return storage.newWriter(span, pacer).write(ctx, lastHeight, fill)
+}
+
+func (storage *Storage) newWriter(span keyrun.Span, pacer *pacing.Pacer) *Writer {
+	return &Writer{
 		storage: storage, pacer: pacer, span: span, directoryHash: sha256.New(), idleBuilders: make(chan *archive.ObjectBuilder, maxUploads+2),
 		leafOutput: objectOutput{kind: leafObjectKind}, filterOutput: objectOutput{kind: filterObjectKind},
 	}
-	writer.uploads, writer.ctx = errgroup.WithContext(ctx)
-	writer.uploads.SetLimit(maxUploads)
-	if err := durable.MakeDirectory(storage.FS, storage.Directory); err != nil {
-		return nil, err
+}
+
+// writeDirectory creates the run's local file, or continues that of a checkpoint.
+func (writer *Writer) writeDirectory(fill func(*Writer) error) (err error) {
+	fileSystem, partialPath := writer.storage.FS, writer.storage.getPath(writer.span, partialSuffix)
+	if writer.isResuming {
+		writer.file, err = fileSystem.OpenReadWrite(partialPath, vfs.WriteCategoryUnspecified)
+	} else if err = durable.MakeDirectory(fileSystem, writer.storage.Directory); err == nil {
+		writer.file, err = fileSystem.Create(partialPath, vfs.WriteCategoryUnspecified)
 	}
-	err := durable.StreamFile(storage.FS, storage.getPath(span, directoryObjectKind), func(file io.Writer) error {
-		writer.directory = bufio.NewWriterSize(file, directoryFrameBytes)
-		if err := fill(writer); err != nil || writer.err != nil {
-			return cmp.Or(writer.err, err)
-		}
+	if err != nil {
+		return err
+	}
+	writer.directory = bufio.NewWriterSize(io.NewOffsetWriter(writer.file, int64(writer.directoryLength)), directoryFrameBytes)
+	if err = fill(writer); err == nil && writer.err == nil {
 		writer.uploadObject(&writer.leafOutput)
 		writer.uploadObject(&writer.filterOutput)
 		_, _ = writer.directory.Write(appendTrailer(encodeSections(writer.sections))) // Flush repeats the error.
-		return writer.directory.Flush()
-	})
-	if err := cmp.Or(writer.uploads.Wait(), err); err != nil {
+		err = writer.syncOutput()
+	}
+	if err := cmp.Or(writer.err, err, writer.file.Close()); err != nil {
+		return err
+	} else if err := writer.removeCheckpoint(); err != nil {
+		return err
+	} else if err := fileSystem.Rename(partialPath, writer.storage.getPath(writer.span, directoryObjectKind)); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(fileSystem, writer.storage.Directory)
+}
+
+// syncOutput makes the directory so far and the complete objects durable.
+func (writer *Writer) syncOutput() error {
+	err := cmp.Or(writer.directory.Flush(), writer.file.Sync())
+	writer.uploads.Wait()
+	return cmp.Or(context.Cause(writer.ctx), err)
+}
+
+func (writer *Writer) write(ctx context.Context, lastHeight proof.Height, fill func(*Writer) error) (*Run, error) {
+	storage, span := writer.storage, writer.span
+	writer.ctx, writer.cancel = context.WithCancelCause(ctx)
+	writer.uploadSlots = make(chan struct{}, maxUploads)
+	err := writer.writeDirectory(fill)
+	writer.cancel(nil)
+	if writer.uploads.Wait(); err != nil {
 		return nil, fmt.Errorf("write base run %s: %w", span, err)
 	}
 	run, err := storage.openFile(keyrun.BaseRun{
@@ -135,9 +179,13 @@ func (writer *Writer) uploadObject(output *objectOutput) {
 	if builder := output.builder; builder != nil {
 		name := newObjectName(output.kind, writer.span, output.ordinal, output.hashes)
 		*output = objectOutput{kind: output.kind, ordinal: output.ordinal + 1, hashes: output.hashes[:0]}
-		writer.uploads.Go(func() error {
-			defer func() { writer.idleBuilders <- builder }()
-			return writer.storage.putObject(writer.ctx, name, builder)
+		writer.uploadSlots <- struct{}{}
+		writer.uploads.Go(func() {
+			if err := writer.storage.putObject(writer.ctx, name, builder); err != nil {
+				writer.cancel(err)
+			}
+			writer.idleBuilders <- builder
+			<-writer.uploadSlots
 		})
 	}
 }
@@ -148,8 +196,11 @@ func (writer *Writer) WriteSection(id keyrun.BaseSectionID, filtering Filtering,
 	if last := len(writer.sections) - 1; last >= 0 && writer.sections[last].Compare(id) >= 0 {
 		return fmt.Errorf("section %+v is not above %+v", id, writer.sections[last].BaseSectionID)
 	}
-	writer.section, writer.filtering, writer.hasEntry, writer.pageTree = keyrun.BaseSection{BaseSectionID: id}, filtering, false, merkle.Frontier{}
-	writer.directoryHash.Reset()
+	if !writer.isResuming {
+		writer.section, writer.hasEntry, writer.pageTree = keyrun.BaseSection{BaseSectionID: id}, false, merkle.Frontier{}
+		writer.directoryHash.Reset()
+	}
+	writer.filtering, writer.isResuming = filtering, false
 	for isPageEmpty := true; writer.err == nil; {
 		entry := next()
 		if entry == nil {
@@ -219,19 +270,29 @@ func (writer *Writer) finishPage() {
 		}
 		writer.buffer = buildFilter(writer.buffer, writer.keyHashes, bitsPerKey)
 		record.filterBlockCount, record.filterHash = uint64(len(writer.buffer)/filterBlockBytes), sha256.Sum256(writer.buffer)
-		if writer.addFrame(&writer.filterOutput, writer.buffer, record.filterHash); writer.filterOutput.builder.CountFrames() == pagesPerPack {
-			writer.uploadObject(&writer.filterOutput)
-		}
+		writer.addFilter(writer.buffer, record.filterHash)
 	}
 	writer.buffer = record.append(writer.buffer[:0])
 	writer.appendToDirectory(writer.buffer)
 	writer.leaves.content, writer.leaves.count, writer.keyHashes = writer.leaves.content[:0], 0, writer.keyHashes[:0]
+	if output := &writer.leafOutput; output.builder == nil && output.ordinal%writer.storage.objectsPerCheckpoint == 0 && !writer.inputHash.IsZero() && writer.err == nil {
+		writer.err = writer.saveCheckpoint()
+	}
 	writer.pacer.PauseIfDue()
+}
+
+func (writer *Writer) addFilter(filter []byte, hash proof.Hash) {
+	writer.packFilters = canon.AppendBytes(writer.packFilters, filter)
+	if writer.addFrame(&writer.filterOutput, filter, hash); writer.filterOutput.builder.CountFrames() == pagesPerPack {
+		writer.uploadObject(&writer.filterOutput)
+		writer.packFilters = writer.packFilters[:0]
+	}
 }
 
 func (writer *Writer) appendToDirectory(encoded []byte) {
 	writer.directoryHash.Write(encoded)
 	writer.section.DirectoryLength += uint64(len(encoded))
+	writer.directoryLength += uint64(len(encoded))
 	_, err := writer.directory.Write(encoded)
-	writer.err = cmp.Or(writer.err, err, writer.ctx.Err())
+	writer.err = cmp.Or(writer.err, err, context.Cause(writer.ctx))
 }
