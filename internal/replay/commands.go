@@ -17,13 +17,13 @@ type commandRun struct {
 	changedTables []table.ID
 	proposal      proposal
 	hasStartedJob bool
-	commandCount  int
+	commands      []txbody.Command
 	// ruleCount is the number of confidential rules that the commands have declared.
 	ruleCount uint32
 }
 
 func (executor *executor) stageCommands(commands []txbody.Command) (affectedRows uint64, err error) {
-	run := commandRun{executor: executor, commandCount: len(commands)}
+	run := commandRun{executor: executor, commands: commands}
 	for _, command := range commands {
 		if err := run.stageCommand(command); err != nil {
 			return 0, err
@@ -77,6 +77,8 @@ func (run *commandRun) stageCommand(command txbody.Command) error {
 		return run.publishReaderKey(command)
 	case txbody.CreateReaderSet:
 		return run.createReaderSet(command)
+	case txbody.RequestErasure:
+		return run.requestErasure(command)
 	case txbody.FenceIdempotencyKey:
 		return run.fenceIdempotencyKey(command.Key)
 	}

@@ -19,7 +19,7 @@ const (
 )
 
 func (run *commandRun) publishReaderKey(command txbody.PublishReaderKey) error {
-	if run.commandCount > 1 {
+	if len(run.commands) > 1 {
 		return newAbort(proof.OutcomeMalformed, "reader key together with other commands")
 	}
 	switch newest, err := catalog.ReadNewestReaderKey(run.getData, run.party.ID); {
@@ -36,7 +36,7 @@ func (run *commandRun) publishReaderKey(command txbody.PublishReaderKey) error {
 
 func (run *commandRun) createReaderSet(command txbody.CreateReaderSet) error {
 	set := catalog.ReaderSet{ID: run.position, Creator: run.party.ID, Members: command.Members}
-	if run.commandCount > 1 {
+	if len(run.commands) > 1 {
 		return newAbort(proof.OutcomeMalformed, "reader set together with other commands")
 	} else if set.FindMember(set.Creator) == nil {
 		return newAbort(proof.OutcomeInvalidValue, DetailReaderSet)

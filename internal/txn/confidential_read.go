@@ -18,7 +18,19 @@ func (transaction *Transaction) SetKeyring(keys *keyring.Keyring) { transaction.
 // Keyring returns the argument of SetKeyring.
 func (transaction *Transaction) Keyring() *keyring.Keyring { return transaction.keyring }
 
-// IsReadable reports whether the party is a reader of a value. It decrypts nothing, and is true for a value that is not sealed.
+// MarkHistoryRead says that the transaction reads versions from before its snapshot, which a request may have erased.
+func (transaction *Transaction) MarkHistoryRead() { transaction.readsHistory.Store(true) }
+
+// awaitErasures lets no read of the present state wait, because a request never erases a value that is current at its position.
+func (transaction *Transaction) awaitErasures(cell *table.Cell) error {
+	erasures := transaction.keyring.Erasures()
+	if !transaction.readsHistory.Load() && (transaction.store != nil || !erasures.HasRequestAfter(transaction.snapshot)) {
+		return nil
+	}
+	return transaction.keyring.AwaitErasures(transaction.snapshot.GetContext(), cell)
+}
+
+// IsReadable reports whether the party is a reader of a value that is not erased. It decrypts nothing, and is true for a value that is not sealed.
 func (transaction *Transaction) IsReadable(value table.Value) (bool, error) {
 	if !value.IsSealed() {
 		return true, nil
@@ -27,7 +39,10 @@ func (transaction *Transaction) IsReadable(value table.Value) (bool, error) {
 	if err != nil || cell.Position == 0 {
 		return err == nil, err
 	}
-	return transaction.keyring.IsReader(transaction.snapshot.GetContext(), &cell)
+	if err := transaction.awaitErasures(&cell); err != nil {
+		return false, err
+	}
+	return transaction.keyring.IsReadable(transaction.snapshot.GetContext(), &cell)
 }
 
 // OpenValue returns the plaintext of a sealed value of the column at ordinal, and any other value unchanged. If the node
@@ -90,6 +105,9 @@ var errUndoneCell = errors.New("the confidential value belongs to a write that i
 // decryptCell sets LastColumn if cell is one that the transaction has written.
 func (transaction *Transaction) decryptCell(cell *table.Cell) (keyring.Opened, error) {
 	if cell.Position != 0 {
+		if err := transaction.awaitErasures(cell); err != nil {
+			return keyring.Opened{}, err
+		}
 		return transaction.keyring.Open(transaction.snapshot.GetContext(), cell)
 	} else if int(cell.Index) >= len(transaction.payloads) {
 		return keyring.Opened{}, errUndoneCell

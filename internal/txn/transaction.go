@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
@@ -78,6 +79,8 @@ type Transaction struct {
 	payloads []ownPayload
 	// sharesKeys says that a write has wrapped a key for another party.
 	sharesKeys bool
+	// readsHistory is set by MarkHistoryRead.
+	readsHistory atomic.Bool
 
 	// workspace is nil for a read-only transaction, and after ReleaseMemory.
 	*workspace

@@ -108,6 +108,16 @@ func (schema *Schema) GetConfidentialRule(id ColumnID) *ConfidentialRule {
 	return nil
 }
 
+// ListRuleColumnNames returns the names of the columns of the rule with the given ID, or nil if the schema lacks it.
+func (schema *Schema) ListRuleColumnNames(id RuleID) (names []string) {
+	for _, rule := range schema.Policy.ConfidentialRules {
+		for index := 0; rule.ID == id && index < len(rule.Columns); index++ {
+			names = append(names, schema.GetColumn(rule.Columns[index]).Name)
+		}
+	}
+	return names
+}
+
 // isConfidential is fast for a public column of a finalized schema.
 func (schema *Schema) isConfidential(id ColumnID) bool {
 	return schema.confidentialColumns.MayContain(id) && schema.GetConfidentialRule(id) != nil

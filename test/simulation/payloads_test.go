@@ -161,7 +161,7 @@ func TestDamagedPayloadsAreRepairedOnTheDiskAndInTheArchive(t *testing.T) {
 		})
 		require.NoError(s.t, s.TerminateNodes(syscall.SIGTERM, replica))
 		// The node would do this itself only on a low disk.
-		s.editPayloads(replica, func(store *payload.Store) error { return store.MoveToArchive(s.t.Context(), 0, 0) })
+		s.editPayloads(replica, func(store *payload.Store) error { return store.MoveToArchive(s.t.Context(), 0, 0, nil) })
 
 		disk, paths := s.GetDisk(verifier), s.listFiles(verifier, payloadDirectory, ".segment")
 		expected := map[string][]byte{}

@@ -80,7 +80,7 @@ var systemTables = [...]*table.Schema{
 	nil, Tables, Databases, Views, Jobs, JobResults, Sequences, IdempotencyKeys, PartyRecords, Counters, Votes, Window, WorkBudgets,
 	DatabasePolicies, AutoIncrementUsage, Usage, SequenceGroups,
 	BasesID: Bases, RunReports, Runs,
-	ReaderKeysID: ReaderKeys, ReaderSetsID: ReaderSets, NewestReaderKeysID: NewestReaderKeys, WrappedSetKeysID: WrappedSetKeys, ConfidentialNamesID: ConfidentialNames,
+	ReaderKeysID: ReaderKeys, ReaderSetsID: ReaderSets, ErasureRequestsID: ErasureRequests, NewestReaderKeysID: NewestReaderKeys, WrappedSetKeysID: WrappedSetKeys, ConfidentialNamesID: ConfidentialNames,
 }
 
 func defineNumber(name string) table.Column {

@@ -167,6 +167,8 @@ func readCommand(reader *canon.Reader, remainingColumnIDs *int) Command {
 		return readPublishReaderKey(reader)
 	case tagCreateReaderSet:
 		return readCreateReaderSet(reader)
+	case tagRequestErasure:
+		return readRequestErasure(reader)
 	case tagFenceIdempotencyKey:
 		return FenceIdempotencyKey{Key: reader.ReadBytes()}
 	}

@@ -46,7 +46,7 @@ func getCommandVersion(command Command) uint32 {
 		return getDefinitionVersion(command.Schema, command.NextAutoIncrement)
 	case DropDatabase, RenameTable, TruncateTable, DropTable, CancelJob, PutView, DropView, ReserveAutoIncrement, FenceIdempotencyKey:
 		return 1
-	case PublishReaderKey, CreateReaderSet:
+	case PublishReaderKey, CreateReaderSet, RequestErasure:
 		return 4
 	}
 	return 2

@@ -36,6 +36,8 @@ type Status struct {
 	BranchState string     `json:"branch_state,omitempty"`
 	// PrunedHeight is the height below which a replica node may read history from its verifier.
 	PrunedHeight proof.Height `json:"pruned_height,omitzero"`
+	// ErasureHeight is the height up to which a party node has deleted every erased payload from its files and its archive.
+	ErasureHeight proof.Height `json:"erasure_height,omitzero"`
 	// BlockingJob is the position of a schema job that must end before a format version is activated, or 0.
 	BlockingJob proof.Position `json:"blocking_job,omitzero"`
 	// LacksReaderKey is set on a replica node until its party has published its first key for confidential columns, and

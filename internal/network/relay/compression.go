@@ -72,8 +72,11 @@ func (compressor *batchCompressor) findOrAddBatch(encoded []byte) (getFrame func
 		return cmp.Compare(cached.header.Height, height)
 	})
 	switch {
-	case found && compressor.recent[index].header == header:
+	case found && compressor.recent[index].header == header && compressor.recent[index].size <= len(encoded):
 		return compressor.recent[index].getFrame
+	case found && compressor.recent[index].header == header: // A payload may have been erased since.
+		compressor.inputBytes -= compressor.recent[index].size
+		compressor.recent = slices.Delete(compressor.recent, index, index+1)
 	case !found && index == 0 && len(compressor.recent) > 0:
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/internal/party/payloadsync"
+	"github.com/vinterhall/vinterdb/internal/storage/erasure"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -68,6 +69,9 @@ func (copier Copier) copyPayloads(ctx context.Context, destination stores, sourc
 	if err := errors.Join(destination.ledger.Sync(), store.SkipBatches(store.Height(), store.FindLastHeightWithoutAttachments())); err != nil {
 		return err
 	}
+	if err := applyErasures(ctx, destination, source.resultHeight); err != nil {
+		return err
+	}
 	for after, isDone := (payload.Reference{}), false; !isDone; isDone = store.Height() >= lastHeight && len(store.ListMissing(after, lastHeight, 1)) == 0 {
 		copier.ReportProgress("payloads: height %d of %d", store.Height(), lastHeight)
 		for byteCount := 0; byteCount < stepBytes && store.Height() < lastHeight; {
@@ -97,6 +101,20 @@ func (copier Copier) copyPayloads(ctx context.Context, destination stores, sourc
 	return nil
 }
 
+// applyErasures deletes from destination the payloads that the requests in its state have erased up to a countersigned height.
+// So a copy takes none of them from a source that lags, and loses those that an earlier copy has written.
+func applyErasures(ctx context.Context, destination stores, countersignedHeight proof.Height) error {
+	tracker := erasure.NewTracker(destination.state, destination.payloads, destination.ledger.Membership)
+	_, err := tracker.Derive(ctx)
+	if err == nil {
+		_, err = tracker.Apply(ctx, countersignedHeight)
+	}
+	if err != nil {
+		return err
+	}
+	return destination.payloads.DeleteErased(ctx)
+}
+
 // fillSlots fetches the missing payloads that follow after, and returns the last of them.
 func fillSlots(ctx context.Context, store *payload.Store, source payloadSource, after payload.Reference, lastHeight proof.Height) (payload.Reference, error) {
 	for {
@@ -110,7 +128,7 @@ func fillSlots(ctx context.Context, store *payload.Store, source payloadSource, 
 		}
 		var kept []payload.Payload
 		for index, slot := range fetched {
-			if slot.State == payload.StatePresent || slot.State == payload.StateLost {
+			if slot.State == payload.StatePresent || slot.State == payload.StateLost || slot.State == payload.StateErased {
 				kept = append(kept, slot)
 			} else if slot.State != payload.StateDiscarded || missing[index].Height <= store.CheckedHeight() {
 				return after, fmt.Errorf("%w: the source lacks the %s", source.missingErr, slot.Reference)

@@ -9,7 +9,7 @@ import (
 // node, so no cached key survives one.
 func (partyNode *Node) NewKeyring(secret keyring.Secret, origin keyring.Origin) *keyring.Keyring {
 	return keyring.New(keyring.Config{
-		Party: partyNode.runtime.Self.Party, Secret: secret, Store: partyNode.State, Payloads: partyNode.Payloads, Origin: origin,
+		Party: partyNode.runtime.Self.Party, Secret: secret, Store: partyNode.State, Payloads: partyNode.Payloads, Erasures: partyNode.Payloads.Erasures, Origin: origin,
 		GetMembership: func() *proof.Membership { return partyNode.Ledger.Membership().At(partyNode.State.Height() + 1) },
 	})
 }

@@ -72,6 +72,7 @@ type Node struct {
 	options             Options
 	corruption          atomic.Pointer[error]
 	replayer            atomic.Pointer[replay.Replayer]
+	collectedStatement  atomic.Pointer[proof.QuorumStatement]
 	committedCount      atomic.Uint64
 	abortedCount        atomic.Uint64
 	earlyBatchCount     atomic.Uint64
@@ -162,7 +163,7 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 		return integrity.MaintainLedger(ctx, partyNode.runtime, partyNode.Ledger, partyNode.getMaxSealedBatchHeight, partyNode.IsReplayLagging)
 	})
 	group.Go(func() error {
-		return partyNode.Payloads.RunOnPartyNode(ctx, partyNode.State, func() bool { return partyNode.Subscriber.IsFresh(partyNode.Ledger.Height()) })
+		return partyNode.Payloads.RunOnPartyNode(ctx, isLedgerCurrent, partyNode.getQuorumStatement)
 	})
 	group.Go(func() error { return partyNode.Hashes.Run(ctx) })
 	group.Go(func() error { return partyNode.maintainBaseRuns(ctx) })
@@ -200,6 +201,19 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 		}
 	})
 	return group.Wait()
+}
+
+// getQuorumStatement returns the newest verified statement that the node holds, or nil.
+func (partyNode *Node) getQuorumStatement() *proof.QuorumStatement {
+	if partyNode.Verifier != nil {
+		return partyNode.Verifier.GetQuorumStatement()
+	}
+	return partyNode.collectedStatement.Load()
+}
+
+// SetQuorumStatement gives the node a statement that its verifier has collected.
+func (partyNode *Node) SetQuorumStatement(statement proof.QuorumStatement) {
+	partyNode.collectedStatement.Store(&statement)
 }
 
 // recordStateError remembers corruption for Close, and returns err.
@@ -246,6 +260,7 @@ func (partyNode *Node) IsDisputed() bool {
 func (partyNode *Node) GetStatus() httpapi.Status {
 	height := partyNode.State.Height()
 	status := httpapi.Status{Height: height, Epoch: partyNode.Ledger.Membership().Latest().Epoch}
+	status.ErasureHeight = partyNode.Payloads.GetErasureHeight()
 	status.PrunedHeight = max(partyNode.Ledger.PrunedHeight(), partyNode.State.BaseHeight())
 	if job := partyNode.State.Snapshot().Catalog().FindVersionDependentJob(partyNode.Ledger.Membership().Latest().Rules()); job != nil {
 		status.BlockingJob = job.Position

@@ -81,6 +81,7 @@ func (partyNode *Node) openDerivedStores(ctx context.Context) error {
 	if partyNode.Payloads, err = payloadsync.Open(ctx, runtime, partyNode.Ledger); err != nil {
 		return errors.Join(err, partyNode.Hashes.Close(), partyNode.State.Close())
 	}
+	partyNode.Payloads.SetState(partyNode.State)
 	return nil
 }
 

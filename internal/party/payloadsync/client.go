@@ -55,7 +55,7 @@ func (client *client) listPeers() []proof.Node {
 	return peers
 }
 
-// fetchResult has a payload for each reference, which is either present or missing.
+// fetchResult has a payload for each reference, which is present, missing, or erased if a peer claims that and none has it.
 type fetchResult struct {
 	payloads []payload.Payload
 	// isConclusive says that most verifiers have answered, this node included.
@@ -133,11 +133,11 @@ func (client *client) addReply(result *fetchResult, reply peerReply) {
 	hasAll := reply.payloads != nil
 	for index, received := range reply.payloads {
 		client.fetchedBytes.Add(uint64(len(received.Content)))
-		if received.State == payload.StatePresent {
-			result.payloads[reply.indexes[index]] = received
-		} else {
-			hasAll = false
+		known := &result.payloads[reply.indexes[index]]
+		if received.State == payload.StatePresent || received.State == payload.StateErased && known.State != payload.StatePresent {
+			*known = received
 		}
+		hasAll = hasAll && received.State == payload.StatePresent
 	}
 	// Another party could answer just in time, and so slow every later fetch.
 	if hasAll && (reply.peer.Party == client.self.Party || reply.peer.Role == proof.RoleLog) {

@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/storage/erasure"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -33,15 +34,20 @@ type Keeper struct {
 	runtime *node.Runtime
 	ledger  *ledger.Store
 	client  client
-	// state and isFresh are nil on a log node.
-	state   *state.Store
-	isFresh func() bool
+	// Erasures and the next three fields are nil on a log node.
+	Erasures     *erasure.Tracker
+	state        *state.Store
+	isFresh      func() bool
+	getStatement func() *proof.QuorumStatement
+	// derivedHeight is the last result of Erasures.Derive.
+	derivedHeight atomic.Uint64
+	// A verifier uses reports, and a log node tally.
+	reports reportQueue
+	tally   reportTally
 	// copiedHeight is the last height that was copied from a sibling, which had applied the outcomes.
 	copiedHeight proof.Height
 	// hasFailedToAdopt says that the node's archive lacks the objects of its siblings, or is down, so it copies their records.
 	hasFailedToAdopt bool
-	// archiveMutex keeps two goroutines from uploading one segment.
-	archiveMutex notify.Mutex
 
 	fetchRequests chan struct{}
 	damageReports chan proof.Position
@@ -99,13 +105,18 @@ func (keeper *Keeper) Close() error {
 }
 
 // RunOnPartyNode maintains the store until ctx ends or it fails. isFresh reports whether the log's heartbeats confirm the ledger.
-func (keeper *Keeper) RunOnPartyNode(ctx context.Context, results *state.Store, isFresh func() bool) error {
-	keeper.state, keeper.isFresh = results, isFresh
-	return keeper.run(ctx, keeper.scrubPeriodically, keeper.archivePeriodically)
+// getStatement returns the newest quorum statement about that ledger, or nil.
+func (keeper *Keeper) RunOnPartyNode(ctx context.Context, isFresh func() bool, getStatement func() *proof.QuorumStatement) error {
+	keeper.isFresh, keeper.getStatement = isFresh, getStatement
+	if keeper.runtime.Self.Role == proof.RoleVerifier {
+		keeper.reports.added = make(chan struct{}, 1)
+	}
+	return keeper.run(ctx, keeper.scrubPeriodically, keeper.archivePeriodically, keeper.erasePeriodically, keeper.reportErasures)
 }
 
 // RunOnLogNode maintains the store until ctx ends or it fails.
 func (keeper *Keeper) RunOnLogNode(ctx context.Context) error {
+	keeper.runtime.Endpoint.Handle(ErasureService, keeper.serveErasureReports)
 	return keeper.run(ctx, keeper.expirePeriodically)
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
@@ -66,9 +67,15 @@ func (keeper *Keeper) fetchUpTo(ctx context.Context, lastHeight, overdueHeight p
 			return firstFailedHeight, nil
 		}
 		result := keeper.client.fetchPayloads(ctx, references)
+		if err := keeper.adoptTombstones(ctx, missing, &result); err != nil {
+			return 0, err
+		}
 		_, failedIndexes := result.listMissing()
 		var overdue []payload.Missing
 		for _, index := range failedIndexes {
+			if result.payloads[index].State == payload.StateErased {
+				continue
+			}
 			firstFailedHeight = cmp.Or(firstFailedHeight, missing[index].Height)
 			if missing[index].Height <= overdueHeight {
 				overdue = append(overdue, missing[index])
@@ -83,6 +90,23 @@ func (keeper *Keeper) fetchUpTo(ctx context.Context, lastHeight, overdueHeight p
 		}
 		after = references[len(references)-1]
 	}
+}
+
+// adoptTombstones ends the wait for the payloads that a peer calls erased, if they would otherwise become lost. The node may not have
+// replayed the request yet, so only the scrub checks the claim. The other such payloads of result become missing again.
+func (keeper *Keeper) adoptTombstones(ctx context.Context, missing []payload.Missing, result *fetchResult) error {
+	var tombstones []payload.Payload
+	findReleasedHeight := sync.OnceValue(func() proof.Height { return keeper.findReleasedHeight(ctx) })
+	for index := range result.payloads {
+		if slot := &result.payloads[index]; slot.State != payload.StateErased {
+			continue
+		} else if result.isConclusive && missing[index].Height <= findReleasedHeight() {
+			tombstones = append(tombstones, *slot)
+		} else {
+			slot.State = payload.StateMissing
+		}
+	}
+	return keeper.WriteSlots(tombstones)
 }
 
 // findReleasedHeight returns the height up to which the log need not keep payloads: a quorum has signed it, or a recovery has kept it.
@@ -108,7 +132,9 @@ func (keeper *Keeper) findCountersignedHeight(ctx context.Context) proof.Height 
 func (keeper *Keeper) handleOverdue(ctx context.Context, overdue []payload.Missing, isConclusive bool) error {
 	var lost []payload.Payload
 	for releasedHeight := keeper.findReleasedHeight(ctx); len(overdue) > 0 && overdue[0].Height <= releasedHeight; overdue = overdue[1:] {
-		lost = append(lost, payload.Payload{Reference: overdue[0].Reference, State: payload.StateLost})
+		if _, isErased := keeper.FindErasure(overdue[0].Reference); !isErased {
+			lost = append(lost, payload.Payload{Reference: overdue[0].Reference, State: payload.StateLost})
+		}
 	}
 	if len(lost) > 0 && isConclusive {
 		if err := errors.Join(keeper.WriteSlots(lost), keeper.raiseLoss(lost[0].Reference)); err != nil {

@@ -51,8 +51,7 @@ func countRequestable(references []payload.Reference) int {
 func EncodeRequest(references []payload.Reference) []byte {
 	request := canon.AppendCount(nil, len(references))
 	for _, reference := range references {
-		request = canon.AppendUvarint(canon.AppendUvarint(request, reference.Position), reference.Index)
-		request = append(canon.AppendUvarint(request, reference.Length), reference.Hash[:]...)
+		request = reference.Append(request)
 	}
 	return request
 }
@@ -62,9 +61,7 @@ func DecodeRequest(request []byte) ([]payload.Reference, error) {
 	reader := canon.NewReader(request)
 	references := make([]payload.Reference, min(reader.ReadCount(3+merkle.HashSize), maxRequestCount))
 	for index := range references {
-		references[index] = payload.Reference{
-			Position: proof.Position(reader.ReadUvarint()), Index: reader.ReadUvarint32(), Length: reader.ReadUvarint32(), Hash: proof.ReadHash(&reader),
-		}
+		references[index] = payload.ReadReference(&reader)
 	}
 	if countRequestable(references) < len(references) {
 		reader.Failf("%d payloads exceed %d bytes", len(references), maxRequestBytes)

@@ -29,10 +29,13 @@ func (keeper *Keeper) ReadPayload(ctx context.Context, reference payload.Referen
 		defer cancel()
 		keeper.fetchIntoSlots(fetchContext, []*payload.Payload{collected})
 	}
-	switch collected.State {
-	case payload.StatePresent:
+	// Until the node has derived the erasure or the scrub has refuted it, a tombstone makes the payload unavailable.
+	switch _, isErased := keeper.Erasures.FindErasure(reference); {
+	case isErased:
+		return nil, fmt.Errorf("%s: %w", reference, payload.ErrErased)
+	case collected.State == payload.StatePresent:
 		return append(buffer, collected.Content...), nil
-	case payload.StateLost:
+	case collected.State == payload.StateLost:
 		return nil, cmp.Or(ctx.Err(), fmt.Errorf("%s: %w", reference, payload.ErrLost))
 	}
 	return nil, cmp.Or(ctx.Err(), fmt.Errorf("%s: %w", reference, payload.ErrUnavailable))
@@ -50,13 +53,15 @@ func (keeper *Keeper) CollectPayloads(ctx context.Context, references []payload.
 			if slot.State == payload.StateDamaged {
 				sendIfEmpty(keeper.damageReports, slot.Position)
 			}
-			if slot.State != payload.StatePresent && slot.State != payload.StateDiscarded {
+			if _, isErased := keeper.FindErasure(slot.Reference); isErased {
+				slot.State, slot.Content = payload.StateErased, nil
+			} else if slot.State != payload.StatePresent && slot.State != payload.StateDiscarded {
 				absent = append(absent, slot)
 			}
 		}
 		keeper.fetchIntoSlots(ctx, absent)
 		absent = slices.DeleteFunc(absent, func(slot *payload.Payload) bool {
-			return slot.State == payload.StatePresent || slot.State == payload.StateLost
+			return slot.State == payload.StatePresent || slot.State == payload.StateLost || slot.State == payload.StateErased
 		})
 		if len(absent) == 0 || notify.Sleep(ctx, readRetryDelay) != nil {
 			return payloads

@@ -68,11 +68,7 @@ func (keeper *Keeper) archivePeriodically(ctx context.Context) error {
 }
 
 func (keeper *Keeper) moveToArchive(ctx context.Context, maxHeight proof.Height) error {
-	if err := keeper.archiveMutex.LockContext(ctx); err != nil {
-		return err
-	}
-	defer keeper.archiveMutex.Unlock()
-	return keeper.MoveToArchive(ctx, maxHeight, keeper.chooseMaxLocalBytes())
+	return keeper.MoveToArchive(ctx, maxHeight, keeper.chooseMaxLocalBytes(), func() bool { return keeper.knowsAllErasures(ctx) })
 }
 
 // chooseMaxLocalBytes keeps the payloads of a replica node local while there is room, because it scans them.

@@ -65,7 +65,8 @@ func (keeper *Keeper) scrubSpan(ctx context.Context, height proof.Height) (isLas
 		}
 	}
 	if err == nil {
-		err = keeper.repairSlots(ctx, span, records, needsRebuild)
+		// A failed write of a tombstone must not prevent the repair.
+		err = errors.Join(keeper.checkTombstones(ctx, records), keeper.repairSlots(ctx, span, records, needsRebuild))
 	}
 	if err != nil && ctx.Err() == nil {
 		keeper.runtime.Logger.Warn("scrub the payloads", "first_height", span.FirstHeight, "last_height", span.LastHeight, "error", err)
@@ -88,7 +89,7 @@ func (keeper *Keeper) rebuildRecords(ctx context.Context, span payload.Span) (re
 		if record, hasPayloads := payload.NewRecord(batch); hasPayloads {
 			for index := range record.Payloads {
 				slot := &record.Payloads[index]
-				if slot.Content, slot.State = keeper.Read(slot.Reference, nil); slot.State != payload.StatePresent {
+				if slot.Content, slot.State = keeper.Read(slot.Reference, nil); slot.State != payload.StatePresent && slot.State != payload.StateErased {
 					slot.Content, slot.State = nil, payload.StateDamaged
 				}
 			}

@@ -106,6 +106,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 	earlierStatements := new(statementHistory)
 	onQuorum := func(statement proof.QuorumStatement) {
 		keyIndex.SetQuorumStatement(statement)
+		source.SetQuorumStatement(statement)
 		earlierStatements.addStatement(statement)
 	}
 	collector := &quorumCollector{environment: shared, onQuorum: onQuorum, peers: map[proof.NodeID]*peerRecord{}}

@@ -62,7 +62,7 @@ func Build(err error) *sqlerror.Error {
 		return translateColumnError(columnError)
 	}
 	if unreadable, isUnreadable := errors.AsType[*keyring.UnreadableError](err); isUnreadable {
-		return plan.NewUnreadableError("A confidential value that the statement needs", unreadable.Reason)
+		return plan.NewUnreadableError("A confidential value that the statement needs", unreadable)
 	}
 	if reader, isReaderError := errors.AsType[*keyring.ReaderError](err); isReaderError && reader.LacksKey {
 		return sqlerror.NewError(sqlerror.CodeWriteRefused, "%v", reader)

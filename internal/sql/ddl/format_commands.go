@@ -51,6 +51,8 @@ func (formatter commandFormatter) formatCommand(command txbody.Command) (verb, o
 		return "ALTER DATABASE ", fmt.Sprint(parse.QuoteIdentifier(command.Name), " COLLATE ", command.Collation)
 	case txbody.SetDatabasePolicy:
 		return "ALTER DATABASE ", parse.QuoteIdentifier(command.Name) + " SET POLICY (" + formatDatabasePolicy(command.Policy, formatter.membership) + ")"
+	case txbody.RequestErasure:
+		return "ERASE HISTORY ", formatter.formatErasure(command)
 	case txbody.DropDatabase:
 		return "DROP DATABASE ", parse.QuoteIdentifier(command.Name)
 	case txbody.DropView:

@@ -158,7 +158,7 @@ func (planner *planner) getNewDatabasePolicy() (definition *parse.Policy, err er
 	}
 	if err == nil && !definition.IsPublic {
 		err = sqlerror.NewNotSupportedError("private databases: all parties and the log's operator can read every database, except a table's confidential columns, " +
-			"and nothing can be erased. To accept that, add POLICY (SELECT BY ALL) or SET default_database_policy = 'SELECT BY ALL'")
+			"and no other value can be erased. To accept that, add POLICY (SELECT BY ALL) or SET default_database_policy = 'SELECT BY ALL'")
 	}
 	return definition, err
 }

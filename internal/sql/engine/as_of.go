@@ -53,6 +53,7 @@ func (execution *execution) findSnapshot(value table.Value) (*state.Snapshot, er
 	if err != nil {
 		return nil, err
 	}
+	execution.Transaction().MarkHistoryRead()
 	return loadSnapshot(execution.scalar.Cancel, execution.Node().Store(), height)
 }
 

@@ -216,7 +216,9 @@ func (execution *execution) repeatStatement(cached *statement, fingerprint reque
 		err = session.requests.repeatCommit(earlier)
 	}
 	if err == nil && len(earlier.body.Commands) > 0 {
-		err = checkVotes(session.statement.commit)
+		if err = checkVotes(session.statement.commit); err == nil {
+			err = session.checkErasure(session.statement.commit, earlier.body.Commands)
+		}
 	}
 	if err != nil {
 		return dml.Result{}, err

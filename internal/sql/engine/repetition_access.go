@@ -39,7 +39,11 @@ func (execution *execution) checkRepetitionPrivileges(cached *statement, earlier
 		isAuthorized, err = true, editor.Apply(cached.parsed.Command)
 	default:
 		// Other errors are expected, because the first attempt has changed the statement's objects.
-		_, err = execution.planCommands(cached.parsed, session.engine.getMembership())
+		if cached.parsed.Erasure != nil {
+			_, err = execution.planErasure(cached)
+		} else {
+			_, err = execution.planCommands(cached.parsed, session.engine.getMembership())
+		}
 		isAuthorized = true
 	}
 	if isPrivilegeError(err) {

@@ -115,6 +115,8 @@ func (execution *execution) executeSchemaStatement(cached *statement) (result dm
 	tree, _ := cached.parsed.Tree.(*ast.DDL)
 	alteration, isAlteration := cached.parsed.Tree.(*ast.AlterTable)
 	switch mentioned := session.temporaryTables.findMentionedTable(cached.parsed.Tree, cached.database); {
+	case cached.parsed.Erasure != nil:
+		return result, execution.executeStandaloneRequest(cached, func() error { return execution.executeErasure(cached) })
 	case tree != nil && tree.Temporary && tree.Action == ast.CreateStr:
 		return execution.createTemporaryTable(cached, tree)
 	case tree != nil && tree.Action == ast.DropStr && len(tree.FromTables) > 0 && (tree.Temporary || mentioned != nil):

@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/storage/erasure"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
@@ -93,12 +94,16 @@ type source struct {
 	cancel     context.Context
 	session    Session
 	snapshot   *state.Snapshot
+	erasures   *erasure.Tracker
 	emitValues func([]table.Value) error
 }
 
 func newSource(ctx *scalar.Context, emit func([]table.Value) error) source {
 	session := ctx.Session.(Session)
-	return source{Node: session.Node(), ctx: ctx, cancel: ctx.Cancel, session: session, snapshot: session.Snapshot(), emitValues: emit}
+	return source{
+		Node: session.Node(), ctx: ctx, cancel: ctx.Cancel, session: session, snapshot: session.Snapshot(),
+		erasures: session.Transaction().Keyring().Erasures(), emitValues: emit,
+	}
 }
 
 // record is a row whose cells are nil, a bool, an int64, a string, a proof.Timestamp or a table.Value.

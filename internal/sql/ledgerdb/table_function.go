@@ -48,6 +48,7 @@ func NewTableFunction(cancel context.Context, session Session, function string, 
 	scan := func(ctx *scalar.Context, request plan.VirtualRequest, emit func([]table.Value) error) error {
 		reader := &versionReader{source: newSource(ctx, emit), name: name, timeline: timeline, output: last.Schema, isRead: request.IsRead}
 		reader.origins.Ledger = reader.Ledger()
+		reader.session.Transaction().MarkHistoryRead()
 		if strings.EqualFold(function, historyName) {
 			return reader.readHistory(&request)
 		}

@@ -34,6 +34,7 @@ var virtualTables = []*plan.VirtualTable{
 		{Name: "first_height", Type: numberType}, {Name: "last_height", Type: numberType}, {Name: "signature", Type: NameType},
 		{Name: "log_root", Type: NameType}, {Name: "result_root", Type: NameType},
 	}}),
+	defineTable(virtualTable{name: "erasures", indexes: []pageReader{source.readErasures}, columns: erasureColumns}),
 	defineTable(virtualTable{name: "parties", listRows: source.listParties, columns: []table.Column{
 		{Name: "party", Type: NameType}, {Name: "countersigned_height", Type: numberType, Nullable: true}, {Name: "party_id", Type: numberType},
 	}}),

@@ -10,7 +10,7 @@ var passwordClause = regexp.MustCompile(`(?i)\bidentified\b|\bset\s+password\b`)
 
 var (
 	rowWriteKeywords = []string{"INSERT", "REPLACE", "UPDATE", "DELETE", "LOAD"}
-	writeKeywords    = slices.Concat(rowWriteKeywords, []string{"BATCH", "CREATE", "ALTER", "DROP", "RENAME", "TRUNCATE"})
+	writeKeywords    = slices.Concat(rowWriteKeywords, []string{"BATCH", "CREATE", "ALTER", "DROP", "RENAME", "TRUNCATE", "ERASE"})
 	// nonWriteKeywords start the statements that read, or that act only on a session.
 	nonWriteKeywords = []string{
 		"SELECT", "TABLE", "VALUES", "DO", "SHOW", "EXPLAIN", "DESCRIBE", "DESC", "SET", "USE", "KILL", "DEALLOCATE", "FLUSH", "ANALYZE",

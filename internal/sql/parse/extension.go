@@ -52,8 +52,6 @@ func (statement *Statement) parseExtensions(cursor *cursor) error {
 				break
 			}
 		}
-	case "ERASE":
-		return sqlerror.NewNotSupportedError("ERASE HISTORY: past values of a confidential column stay readable by their readers")
 	default:
 		refusePhrases(cursor, "", unsupportedStatements)
 	}

@@ -26,10 +26,7 @@ func parseImportGrant(cursor *cursor) *ImportGrant {
 	}
 	grant := new(ImportGrant)
 	for hasTable := true; hasTable; hasTable = cursor.accept(",") {
-		imported := ImportedTable{Name: ast.TableName{Name: ast.NewTableIdent(cursor.readName())}}
-		if cursor.accept(".") {
-			imported.Name = ast.TableName{DbQualifier: imported.Name.Name, Name: ast.NewTableIdent(cursor.readName())}
-		}
+		imported := ImportedTable{Name: parseTableName(cursor)}
 		if isGrant && cursor.accept("CHECK") {
 			imported.Check = parseCondition(cursor)
 			cursor.expect(")")

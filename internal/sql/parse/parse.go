@@ -56,6 +56,8 @@ type Statement struct {
 	Policy *Policy
 	// ImportGrant is set for GRANT IMPORT and REVOKE IMPORT, whose Tree is an empty *ast.DDL.
 	ImportGrant *ImportGrant
+	// Erasure is set for ERASE HISTORY, whose Tree is an empty *ast.DDL.
+	Erasure *Erasure
 	// Conversion is the clause of Tree for ALTER TABLE ... CONVERT TO CHARACTER SET, or nil. The
 	// grammar does not distinguish it from a change of the table's default.
 	Conversion *ast.AlterCollationSpec
@@ -108,6 +110,10 @@ func ParseFirst(ctx context.Context, text string, options Options) (statement *S
 	statement.separateTableOptions(options)
 	cursor := newCursor(statement.Text, options)
 	if statement.ImportGrant = parseImportGrant(cursor); statement.ImportGrant != nil {
+		statement.Tree = &ast.DDL{}
+		return statement, remainder, cursor.finish()
+	}
+	if statement.Erasure = parseErasure(cursor); statement.Erasure != nil {
 		statement.Tree = &ast.DDL{}
 		return statement, remainder, cursor.finish()
 	}

@@ -101,13 +101,17 @@ func DescribeReadError(ctx *scalar.Context, schema *table.Schema, ordinal int, k
 	if len(key) > 0 {
 		subject += ", key " + keytext.NewPrimaryKey(schema, key).String()
 	}
-	return NewUnreadableError(subject+", written by "+ctx.Session.(PartyNamer).FormatParty(unreadable.Author)+",", unreadable.Reason)
+	return NewUnreadableError(subject+", written by "+ctx.Session.(PartyNamer).FormatParty(unreadable.Author)+",", unreadable)
 }
 
 // NewUnreadableError returns error 1143, or the error of a stale node if another node may be able to read subject.
-func NewUnreadableError(subject string, reason keyring.Reason) *sqlerror.Error {
-	code, remedy := sqlerror.CodeUnreadableValue, ""
+func NewUnreadableError(subject string, cause *keyring.UnreadableError) *sqlerror.Error {
+	code, remedy, reason := sqlerror.CodeUnreadableValue, "", cause.Reason
 	switch reason {
+	case keyring.Erased:
+		if cause.ErasureHeight > 0 {
+			remedy = fmt.Sprintf(" at height %d; ledger.erasures lists the requests", cause.ErasureHeight)
+		}
 	case keyring.NotFetched:
 		code = sqlerror.CodeWriteRefused
 	case keyring.NotReader:

@@ -67,3 +67,13 @@ func (cache *batchCache) findEntry(height proof.Height) (entry cacheEntry, found
 	}
 	return entry, false
 }
+
+// EvictCachedBatches drops the decoded batches up to height from memory, and with them the contents of their attachments.
+func (store *Store) EvictCachedBatches(height proof.Height) {
+	cache := &store.cache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	for ; cache.evictedCount < len(cache.entries) && cache.entries[cache.evictedCount].header.Height <= height; cache.evictedCount++ {
+		cache.evictBatch(cache.evictedCount)
+	}
+}

@@ -45,7 +45,7 @@ func (store *Store) AdoptSpan(ctx context.Context, description []byte, maxHeight
 	if !store.CanAdoptSpan() || start.firstHeight != firstHeight || content.lastHeight <= store.Height() || content.lastHeight > maxHeight {
 		return fmt.Errorf("a segment of heights %d to %d does not follow height=%d", start.firstHeight, content.lastHeight, store.Height())
 	}
-	object := newObjectReader(store.options.Archive, content)
+	object := newObjectReader(store.options.Archive, content, start)
 	if err := object.archive.ReadFrames(ctx, &object.object, object.countFrames()-1, 1, func(int, []byte) error { return nil }); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package payload
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -28,7 +29,7 @@ type summary struct {
 	recordBytes, size int64
 	// lastIDs has the last identity of each index page.
 	lastIDs []payloadID
-	// objectHash is the SHA-256 of an archived segment, and zero for a local one.
+	// objectHash names the object of an archived segment, and is zero for a local one.
 	objectHash proof.Hash
 
 	// The remaining fields are not stored.
@@ -44,6 +45,15 @@ func (content *summary) encode() []byte {
 		buffer = canon.AppendUvarint(canon.AppendUvarint(buffer, id.Position), id.Index)
 	}
 	return buffer
+}
+
+// getObjectHash returns the name that the segment has or would have in the archive. The header hash determines all declarations, and no
+// erasure changes the name. So a segment has one object, which any node of the party can find and erase in.
+func (content *summary) getObjectHash(start segmentStart) proof.Hash {
+	if !content.objectHash.IsZero() {
+		return content.objectHash
+	}
+	return sha256.Sum256(append(canon.AppendUvarint(nil, start.firstHeight), content.lastHeaderHash[:]...))
 }
 
 func decodeSummary(encoded []byte) (*summary, error) {
@@ -133,7 +143,7 @@ func (store *Store) loadSummary(segment *finishedSegment) (*summary, error) {
 		if store.options.Archive == nil {
 			return nil, fmt.Errorf("%w: none is configured for %s", archive.ErrUnavailable, segment.formatName(segmentSuffix))
 		}
-		content.object = newObjectReader(store.options.Archive, content)
+		content.object = newObjectReader(store.options.Archive, content, segment.segmentStart)
 	}
 	segment.summary.CompareAndSwap(nil, content)
 	return segment.summary.Load(), nil

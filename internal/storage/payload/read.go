@@ -13,6 +13,9 @@ import (
 // Read appends the content of reference to buffer if the state is StatePresent, and otherwise returns buffer unchanged.
 // A payload without a slot is missing, and one whose slot is unreadable or has other content is damaged.
 func (store *Store) Read(reference Reference, buffer []byte) ([]byte, State) {
+	if _, isErased := store.FindErasure(reference); isErased {
+		return buffer, StateErased
+	}
 	store.indexMutex.RLock()
 	segment := store.findOpenSegment(reference.Position)
 	if segment == nil {

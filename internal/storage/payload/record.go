@@ -28,6 +28,8 @@ const (
 	StateDiscarded
 	// StateLost means that no peer had the content when the node stopped waiting for it.
 	StateLost
+	// StateErased is a tombstone. Only Store.FindErasure confirms it, because it can come from a peer or the archive.
+	StateErased
 )
 
 const (
@@ -132,7 +134,7 @@ func decodeSlot(reference *Reference, slot []byte) (State, []byte) {
 	switch state := State(slot[0]); {
 	case state == StatePresent && reference.Matches(slot[1:]):
 		return state, slot[1:]
-	case (state == StateMissing || state == StateDiscarded || state == StateLost) && bytes.Count(slot[1:], []byte{0}) == len(slot)-1:
+	case state >= StateMissing && state <= StateErased && bytes.Count(slot[1:], []byte{0}) == len(slot)-1:
 		return state, nil
 	}
 	return StateDamaged, nil

@@ -109,6 +109,9 @@ func (store *Store) recoverFiles() error {
 	if err := durable.MakeDirectory(store.options.FS, store.options.Directory); err != nil {
 		return err
 	}
+	if err := store.loadJournal(); err != nil {
+		return err
+	}
 	saved, hasProgress, err := store.readProgress()
 	if err != nil {
 		return err
@@ -168,7 +171,7 @@ func (store *Store) listSegments() (finished []*finishedSegment, openStarts []se
 				finished = append(finished, &finishedSegment{segmentStart: start})
 			}
 			openStarts = nil
-		} else if name != progressFileName { // A crash has left a temporary file, which can hold payloads.
+		} else if name != progressFileName && name != journalFileName { // A crash has left a temporary file, which can hold payloads.
 			err = errors.Join(err, store.options.FS.RemoveAll(store.getPath(name)))
 		}
 	}
@@ -185,10 +188,14 @@ func (store *Store) reopenAbandonedSegments(openStarts []segmentStart) ([]segmen
 		segment := finished[len(finished)-1]
 		// An unreadable segment counts as empty, so its payloads are fetched again.
 		var file []byte
+		var object *objectReader
 		if reader, err := store.openReader(segment); err == nil {
 			isAbandoned = store.isAbandoned(reader.lastHeight, reader.lastHeaderHash)
 			if file, err = reader.readFile(context.Background()); err != nil {
 				file = nil
+			}
+			if isAbandoned && store.options.Archive != nil && store.options.Archive.IsRemote() {
+				object = newObjectReader(store.options.Archive, reader.summary, segment.segmentStart)
 			}
 			file = file[:min(int64(len(file)), reader.recordBytes)]
 			reader.release()
@@ -199,6 +206,9 @@ func (store *Store) reopenAbandonedSegments(openStarts []segmentStart) ([]segmen
 		}
 		if err := store.removeFiles(segment.formatName(summarySuffix)); err != nil {
 			return nil, err
+		}
+		if object != nil { // No later erasure would find it. During an outage it stays, because the node must start.
+			_ = object.archive.RemoveObject(context.Background(), object.object.Name)
 		}
 		finished, openStarts = finished[:len(finished)-1], slices.Insert(openStarts, 0, segment.segmentStart)
 		store.finished.Store(&finished)
@@ -269,6 +279,7 @@ func (loader *segmentLoader) saveAbandoned(records []Record) error {
 	}
 	content := slices.Clone(segmentHeader)
 	for index := range records {
+		loader.maskErased(records[index].Payloads)
 		content = records[index].Append(content)
 	}
 	name := fmt.Sprintf("%012d-%x%s", records[0].Height, records[0].HeaderHash[:8], abandonedSuffix)

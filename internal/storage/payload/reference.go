@@ -8,6 +8,8 @@ import (
 	"fmt"
 
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 var (
@@ -15,6 +17,8 @@ var (
 	ErrUnavailable = errors.New("the payload is not available on this node yet")
 	// ErrLost means that neither this node, nor the log, nor the verifier of any party has the payload.
 	ErrLost = errors.New("no node has the payload")
+	// ErrErased means that the payload was erased.
+	ErrErased = errors.New("the payload was erased")
 )
 
 // Reference names one payload. Positions repeat across branches, so a store compares all fields.
@@ -30,6 +34,22 @@ func NewReference(id proof.AttachmentID, attachment *proof.Attachment) Reference
 	return Reference{id.Position, id.Index, attachment.Length, attachment.Hash}
 }
 
+// NewCellReference returns the reference in a stored cell.
+func NewCellReference(stored *table.PayloadReference) Reference {
+	return Reference{proof.Position(stored.Position), stored.Index, stored.Length, stored.Hash}
+}
+
+// Append appends the encoding that ReadReference reads.
+func (reference *Reference) Append(buffer []byte) []byte {
+	buffer = canon.AppendUvarint(canon.AppendUvarint(buffer, reference.Position), reference.Index)
+	return append(canon.AppendUvarint(buffer, reference.Length), reference.Hash[:]...)
+}
+
+// ReadReference is the inverse of Reference.Append.
+func ReadReference(reader *canon.Reader) Reference {
+	return Reference{proof.Position(reader.ReadUvarint()), reader.ReadUvarint32(), reader.ReadUvarint32(), proof.ReadHash(reader)}
+}
+
 // Matches reports whether content has the length and the hash of reference.
 func (reference *Reference) Matches(content []byte) bool {
 	return len(content) == int(reference.Length) && sha256.Sum256(content) == reference.Hash
@@ -42,6 +62,6 @@ func (reference Reference) String() string {
 
 // Reader reads the payloads of committed transactions. It is safe for concurrent use.
 type Reader interface {
-	// ReadPayload appends content that matches reference to buffer. Its error wraps ErrUnavailable or ErrLost, or is that of ctx.
+	// ReadPayload appends content that matches reference to buffer. Its error wraps ErrUnavailable, ErrLost or ErrErased, or is that of ctx.
 	ReadPayload(ctx context.Context, reference Reference, buffer []byte) ([]byte, error)
 }

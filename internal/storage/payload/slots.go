@@ -55,7 +55,7 @@ func (store *Store) findRecordAfter(height proof.Height) (_ Record, found bool) 
 }
 
 // WriteSlots overwrites slots of the open segments, without syncing them. The caller has checked each content. It ignores a
-// payload that has no such slot.
+// payload that has no such slot, and changes an erased one to a tombstone.
 func (store *Store) WriteSlots(payloads []Payload) error {
 	if len(payloads) == 0 {
 		return nil
@@ -63,6 +63,7 @@ func (store *Store) WriteSlots(payloads []Payload) error {
 	store.maintenanceMutex.Lock()
 	defer store.maintenanceMutex.Unlock()
 	defer store.changes.Broadcast()
+	store.maskErased(payloads)
 	for len(payloads) > 0 {
 		count, err := store.writeAdjacentSlots(payloads)
 		if err != nil {

@@ -156,16 +156,16 @@ func (store *Store) ReplaceRecords(span Span, records []Record) error {
 	if len(records) == 0 {
 		return fmt.Errorf("no record replaces %s", span.finished.formatName(segmentSuffix))
 	}
+	store.maintenanceMutex.Lock()
+	defer store.maintenanceMutex.Unlock()
 	var indexed openSegment
 	file := slices.Clone(segmentHeader)
 	for index := range records {
+		store.maskErased(records[index].Payloads)
 		file = records[index].Append(file)
 		indexed.addRecord(&records[index], int64(len(file)))
 	}
 	index, content := indexed.encodeIndex()
-
-	store.maintenanceMutex.Lock()
-	defer store.maintenanceMutex.Unlock()
 	if store.Err() != nil {
 		return store.Err()
 	}

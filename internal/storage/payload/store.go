@@ -72,8 +72,11 @@ type Store struct {
 	finished  atomic.Pointer[[]*finishedSegment]
 	pages     pageCache
 	openFiles openFileList
+	journal   erasureJournal
 
-	// Lock order: maintenanceMutex, syncMutex, writeMutex, indexMutex.
+	// objectMutex serializes the writes of objects.
+	objectMutex notify.Mutex
+	// Lock order: objectMutex, maintenanceMutex, syncMutex, writeMutex, indexMutex.
 	// maintenanceMutex serializes the changes of existing slots, of finished segments and of saved.
 	maintenanceMutex sync.Mutex
 	saved            progress
@@ -182,6 +185,7 @@ func (store *Store) appendRecord(afterHeight, lastHeight proof.Height, record *R
 		if !store.HasRoom() {
 			return nil
 		}
+		store.maskErased(record.Payloads)
 		if err := store.recordFailure(store.writeRecord(record, timestamp)); err != nil {
 			return err
 		}

@@ -216,7 +216,7 @@ func TestStoreMatchesItsLedgerAfterCrashesAndRollbacks(t *testing.T) {
 				require.True(t, node.IsComplete(node.getLedger().Height()), "seed=%d", seed)
 				node.requireComplete()
 			case 4:
-				require.NoError(t, node.MoveToArchive(t.Context(), 0, int64(node.random.IntN(16<<10))))
+				require.NoError(t, node.MoveToArchive(t.Context(), 0, int64(node.random.IntN(16<<10)), nil))
 			case 5:
 				node.rollBack(proof.Height(node.random.IntN(len(node.batches) + 1)))
 			default:
@@ -232,7 +232,7 @@ func TestPayloadsOfAnAbandonedBranchMoveAside(t *testing.T) {
 	node := newTestNode(t, 1, false)
 	node.commitBatches(60)
 	node.settle()
-	require.NoError(t, node.MoveToArchive(t.Context(), 0, 0))
+	require.NoError(t, node.MoveToArchive(t.Context(), 0, 0, nil))
 	abandoned := listPayloads(node.batches[20:]...)
 	node.rollBack(20)
 	require.True(t, node.IsComplete(20))
@@ -255,7 +255,7 @@ func TestSiblingsShareArchivedSegments(t *testing.T) {
 	summaries := make([][]byte, 2)
 	for index, node := range []*testNode{first, second} {
 		node.settle()
-		require.NoError(t, node.MoveToArchive(t.Context(), 0, 0))
+		require.NoError(t, node.MoveToArchive(t.Context(), 0, 0, nil))
 		require.Len(t, node.listFiles("/payloads", ".segment"), 1)
 		summaries[index] = node.readFiles("/payloads")
 	}
@@ -266,7 +266,7 @@ func TestJoiningNodeAdoptsArchivedSegments(t *testing.T) {
 	sibling, joining := newTestNode(t, 1, false), newTestNode(t, 2, false)
 	sibling.commitBatches(50)
 	sibling.settle()
-	require.NoError(t, sibling.MoveToArchive(t.Context(), 40, math.MaxInt64))
+	require.NoError(t, sibling.MoveToArchive(t.Context(), 40, math.MaxInt64, nil))
 	joining.batches = sibling.batches
 	require.NoError(t, errors.Join(joining.getLedger().AppendCommitted(sibling.batches, nil), joining.getLedger().Sync()))
 	require.ErrorIs(t, joining.AdoptSpan(t.Context(), sibling.DescribeArchivedSpan(1, 50), 50), archive.ErrObjectMissing)

@@ -26,7 +26,7 @@ const (
 var reasonTexts = [...]string{
 	NotReader:   "this party is not one of its readers",
 	Invalid:     "its writer made it invalid",
-	NotFetched:  "this node has not fetched it yet",
+	NotFetched:  "this node has not fetched it yet, or has yet to apply an erasure request",
 	Lost:        "no node has its payload",
 	Erased:      "it was erased",
 	OtherSecret: "this node's party_secret_file does not open the party's reader key",
@@ -41,6 +41,8 @@ type UnreadableError struct {
 	Author proof.PartyID
 	// IsBadWrap says that the cell has no key for its payload, which may itself be valid.
 	IsBadWrap bool
+	// ErasureHeight, unless it is 0, is that of the request that erased the value.
+	ErasureHeight proof.Height
 }
 
 func (err *UnreadableError) Error() string {

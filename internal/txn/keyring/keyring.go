@@ -10,6 +10,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
+	"github.com/vinterhall/vinterdb/internal/storage/erasure"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -30,6 +31,8 @@ type Config struct {
 	Secret   Secret
 	Store    *state.Store
 	Payloads payload.Reader
+	// Erasures is nil if the payloads are never erased, as in an export.
+	Erasures *erasure.Tracker
 	// GetMembership returns the membership in force after the newest height of Store.
 	GetMembership func() *proof.Membership
 	// Origin is nil for a node that only reads.

@@ -18,9 +18,9 @@ type Opened struct {
 	Plaintext []byte
 }
 
-// IsReader reports whether the party is in the set of a stored cell. A nil keyring reads nothing.
-func (keyring *Keyring) IsReader(ctx context.Context, cell *table.Cell) (bool, error) {
-	if keyring == nil {
+// IsReadable reports whether the party is in the set of a stored cell whose payload is not erased. A nil keyring reads nothing.
+func (keyring *Keyring) IsReadable(ctx context.Context, cell *table.Cell) (bool, error) {
+	if keyring == nil || keyring.checkErasure(cell) != nil {
 		return false, nil
 	}
 	set, err := keyring.getSet(ctx, proof.Position(cell.ReaderSet))
@@ -54,6 +54,9 @@ func (keyring *Keyring) Open(ctx context.Context, cell *table.Cell) (opened Open
 
 // Disclose returns the payload of a stored cell and the key that it commits to, also if its content is invalid. Errors are as for Open.
 func (keyring *Keyring) Disclose(ctx context.Context, cell *table.Cell) (key confidential.PayloadKey, content []byte, err error) {
+	if err := keyring.AwaitErasures(ctx, cell); err != nil {
+		return key, nil, err
+	}
 	if key, err = keyring.unwrapKey(ctx, cell); err == nil {
 		content, err = keyring.readPayload(ctx, cell, nil)
 	}
@@ -80,6 +83,8 @@ func (keyring *Keyring) newBadWrapError(ctx context.Context, cell *table.Cell) e
 func (keyring *Keyring) unwrapKey(ctx context.Context, cell *table.Cell) (key confidential.PayloadKey, _ error) {
 	if keyring == nil {
 		return key, &UnreadableError{Reason: NotReader, Author: cell.Author}
+	} else if err := keyring.checkErasure(cell); err != nil {
+		return key, err
 	}
 	set, err := keyring.getSet(ctx, proof.Position(cell.ReaderSet))
 	if err != nil {
@@ -100,12 +105,13 @@ func (keyring *Keyring) unwrapKey(ctx context.Context, cell *table.Cell) (key co
 
 // readPayload appends the ciphertext of a stored cell to buffer. Errors are as for Open.
 func (keyring *Keyring) readPayload(ctx context.Context, cell *table.Cell, buffer []byte) ([]byte, error) {
-	reference := payload.Reference{Position: proof.Position(cell.Position), Index: cell.Index, Length: cell.Length, Hash: cell.Hash}
-	switch content, err := keyring.config.Payloads.ReadPayload(ctx, reference, buffer); {
+	switch content, err := keyring.config.Payloads.ReadPayload(ctx, payload.NewCellReference(&cell.PayloadReference), buffer); {
 	case err == nil:
 		return content, nil
 	case errors.Is(err, payload.ErrUnavailable):
 		return nil, &UnreadableError{Reason: NotFetched, Author: cell.Author}
+	case errors.Is(err, payload.ErrErased):
+		return nil, &UnreadableError{Reason: Erased, Author: cell.Author}
 	case errors.Is(err, payload.ErrLost):
 		return nil, &UnreadableError{Reason: Lost, Author: cell.Author}
 	default:

@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
+	"github.com/vinterhall/vinterdb/internal/storage/erasure"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/internal/txn/keyring"
 	"github.com/vinterhall/vinterdb/proof"
@@ -55,6 +56,7 @@ func (origin *Origin) AdvanceLedgerTime(context.Context, proof.Timestamp) (proof
 func (origin *Origin) NewKeyring(payloads payload.Reader, secret []byte) *keyring.Keyring {
 	return keyring.New(keyring.Config{
 		Party: origin.Party, Secret: requestrecord.NewCipher(origin.Party, secret), Store: origin.Ledger.Store, Payloads: payloads, Origin: origin,
+		Erasures:      erasure.NewTracker(origin.Ledger.Store, nil, func() *proof.MembershipHistory { return origin.Ledger.History }),
 		GetMembership: func() *proof.Membership { return origin.Ledger.History.Latest() },
 	})
 }

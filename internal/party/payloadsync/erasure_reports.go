@@ -1,0 +1,204 @@
+package payloadsync
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/vinterhall/vinterdb/internal/base/notify"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// ErasureService lets verifiers tell a log node, which has no state, what they have erased. It erases a payload once a quorum of the
+// parties has reported it. The request is the result of EncodeRequest. The reply has a byte per payload, which is 1 if the node still has it.
+const ErasureService = "payload-erasures/1"
+
+const (
+	minReportDelay, maxReportDelay = 500 * time.Millisecond, 30 * time.Second
+	// reportLifetime exceeds the time for which a log node keeps a countersigned payload.
+	reportLifetime = LogRetention + 15*time.Minute
+	// A log node counts maxPartyReports of each party, and forgets all after tallyLifetime. Verifiers repeat theirs.
+	maxPartyReports = 4 * maxRequestCount
+	tallyLifetime   = 10 * time.Minute
+)
+
+// reportQueue passes a verifier's erasures to reportErasures. One without a channel drops them.
+type reportQueue struct {
+	mutex      sync.Mutex
+	references []payload.Reference
+	added      chan struct{}
+}
+
+func (queue *reportQueue) addErasures(erasures []payload.Erasure) {
+	if queue.added == nil || len(erasures) == 0 {
+		return
+	}
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	for _, erased := range erasures {
+		queue.references = append(queue.references, erased.Reference)
+	}
+	sendIfEmpty(queue.added, struct{}{})
+}
+
+func (queue *reportQueue) takeReferences() (references []payload.Reference) {
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	references, queue.references = queue.references, nil
+	return references
+}
+
+// report is one request to one log node, which is repeated for the payloads that remain.
+type report struct {
+	node       proof.NodeID
+	references []payload.Reference
+	startTime  time.Time
+}
+
+// reportErasures runs on a verifier. A report that is lost in a restart leaves the payload to the other verifiers, or to LogRetention.
+func (keeper *Keeper) reportErasures(ctx context.Context) error {
+	var reports []report
+	for delay := minReportDelay; ; delay = min(2*delay, maxReportDelay) {
+		var retry <-chan time.Time
+		if len(reports) > 0 {
+			retry = time.After(delay)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-retry:
+		case <-keeper.reports.added:
+			delay = minReportDelay / 2
+		}
+		logNodes := keeper.ledger.Membership().Latest().LogNodes
+		for references := keeper.reports.takeReferences(); len(references) > 0; {
+			count := countRequestable(references)
+			for _, peer := range logNodes {
+				reports = append(reports, report{peer.ID, slices.Clone(references[:count]), time.Now()})
+			}
+			references = references[count:]
+		}
+		var calls sync.WaitGroup
+		for _, peer := range logNodes {
+			calls.Go(func() { keeper.sendReports(ctx, peer, reports) })
+		}
+		calls.Wait()
+		reports = slices.DeleteFunc(reports, func(sent report) bool {
+			return len(sent.references) == 0 || time.Since(sent.startTime) > reportLifetime
+		})
+		if err := notify.Sleep(ctx, minReportDelay); err != nil {
+			return err
+		}
+	}
+}
+
+// sendReports removes from the reports for peer the payloads that it no longer has. After a failure they stay.
+func (keeper *Keeper) sendReports(ctx context.Context, peer proof.Node, reports []report) {
+	var own []*report
+	for index := range reports {
+		if reports[index].node == peer.ID {
+			own = append(own, &reports[index])
+		}
+	}
+	if len(own) == 0 {
+		return
+	}
+	_ = keeper.runtime.Endpoint.Call(ctx, peer, ErasureService, func(_ context.Context, conn *transport.Conn) error {
+		for _, sent := range own {
+			if err := conn.Send(frameRequest, EncodeRequest(sent.references)); err != nil {
+				return err
+			}
+			_, reply, err := conn.Receive(replyTimeout)
+			if err != nil || len(reply) != len(sent.references) {
+				return err
+			}
+			var remaining []payload.Reference
+			for index, reference := range sent.references {
+				if reply[index] != 0 {
+					remaining = append(remaining, reference)
+				}
+			}
+			sent.references = remaining
+		}
+		return nil
+	})
+}
+
+// reportTally has the parties that have reported each payload to a log node.
+type reportTally struct {
+	mutex       sync.Mutex
+	startTime   time.Time
+	parties     map[payload.Reference][]proof.PartyID
+	partyCounts map[proof.PartyID]int
+}
+
+// addReport reports whether a quorum of membership has now reported reference.
+func (tally *reportTally) addReport(membership *proof.Membership, party proof.PartyID, reference payload.Reference) bool {
+	tally.mutex.Lock()
+	defer tally.mutex.Unlock()
+	if tally.parties == nil || time.Since(tally.startTime) > tallyLifetime {
+		tally.startTime, tally.parties, tally.partyCounts = time.Now(), map[payload.Reference][]proof.PartyID{}, map[proof.PartyID]int{}
+	}
+	parties := tally.parties[reference]
+	if !slices.Contains(parties, party) && tally.partyCounts[party] < maxPartyReports {
+		parties = append(parties, party)
+		tally.parties[reference], tally.partyCounts[party] = parties, tally.partyCounts[party]+1
+	}
+	if len(parties) < membership.Quorum() {
+		return false
+	}
+	for _, reporter := range parties {
+		tally.partyCounts[reporter]--
+	}
+	delete(tally.parties, reference)
+	return true
+}
+
+func (keeper *Keeper) serveErasureReports(ctx context.Context, conn *transport.Conn) error {
+	if conn.Peer().Role != proof.RoleVerifier {
+		return fmt.Errorf("%s is not a verifier", conn.Peer().Name)
+	}
+	for {
+		_, request, err := conn.Receive(idleTimeout)
+		if err != nil {
+			return err
+		}
+		references, err := DecodeRequest(request)
+		if err != nil {
+			return fmt.Errorf("report of erasures: %w", err)
+		}
+		var erased []payload.Reference
+		reply, membership := make([]byte, len(references)), keeper.ledger.Membership().Latest()
+		for index, reference := range references {
+			if _, state := keeper.Read(reference, nil); state != payload.StatePresent {
+				continue
+			} else if keeper.tally.addReport(membership, conn.Peer().Party, reference) {
+				erased = append(erased, reference)
+			} else {
+				reply[index] = 1
+			}
+		}
+		if err := keeper.eraseReported(ctx, erased); err != nil {
+			return err
+		}
+		if err := conn.Send(frameReply, reply); err != nil {
+			return err
+		}
+	}
+}
+
+func (keeper *Keeper) eraseReported(ctx context.Context, references []payload.Reference) error {
+	if len(references) == 0 {
+		return nil
+	} else if err := keeper.WriteTombstones(ctx, references); err != nil {
+		return err
+	}
+	keeper.runtime.Logger.Info("erased payloads", "count", len(references))
+	lastHeight, err := keeper.ledger.FindHeightByPosition(references[len(references)-1].Position) // They are sorted now.
+	keeper.ledger.EvictCachedBatches(lastHeight)
+	return err
+}
