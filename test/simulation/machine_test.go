@@ -110,7 +110,7 @@ func (m *machine) startProcess() error {
 	config := m.config
 	config.Machine = nodeconfig.Machine{
 		Sockets: p.sockets, VolatileFS: m.volatileDisk.NewSynchronousView(),
-		ReadWallClock: m.readWallClock,
+		ReadWallClock: m.readWallClock, OnReceive: m.config.Machine.OnReceive,
 		FS: m.disk.NewView(func(operation memdisk.Operation) error {
 			if intercept := m.interceptDisk.Load(); intercept != nil && !p.isKilled.Load() {
 				return (*intercept)(operation)

@@ -201,7 +201,7 @@ func EmbedMembership(keyPath, membershipPath string, retiredKeys ...ed25519.Priv
 func (identity *Identity) NewEndpoint(config Config, logger *slog.Logger) (*transport.Endpoint, error) {
 	return transport.NewEndpoint(transport.Options{
 		PrivateKey: identity.PrivateKey, Membership: cmp.Or(identity.Knowledge.Chain.Membership, identity.InitialMembership), PeerAddresses: config.PeerAddresses,
-		Sockets: config.Machine.Sockets, Logger: logger,
+		Sockets: config.Machine.Sockets, Logger: logger, OnReceive: config.Machine.OnReceive,
 	})
 }
 

@@ -18,6 +18,8 @@ type Machine struct {
 	VolatileFS vfs.FS
 	// ReadWallClock may jump.
 	ReadWallClock func() time.Time
+	// OnReceive, if set, sees the decrypted payload of each frame from another node.
+	OnReceive func(payload []byte)
 }
 
 // GetFS returns FS or its default.

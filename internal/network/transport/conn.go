@@ -38,6 +38,8 @@ type Conn struct {
 	revision Revision
 	isOpen   bool // serves an open service
 	reader   *bufio.Reader
+	// onReceive is Options.OnReceive.
+	onReceive func([]byte)
 
 	writeMutex notify.Mutex
 	writer     *bufio.Writer // guarded by writeMutex
@@ -145,6 +147,9 @@ func (conn *Conn) Receive(timeout time.Duration) (kind byte, payload []byte, err
 // ReceiveInto is Receive with a payload that overwrites buffer if that has the capacity.
 func (conn *Conn) ReceiveInto(buffer []byte, timeout time.Duration) (kind byte, payload []byte, err error) {
 	kind, payload, err = conn.readFrame(buffer, timeout)
+	if conn.onReceive != nil {
+		conn.onReceive(payload)
+	}
 	return kind, payload, conn.closeOnError("receive from", err)
 }
 

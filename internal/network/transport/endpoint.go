@@ -52,6 +52,8 @@ type Options struct {
 	// Sockets and Logger may be nil.
 	Sockets tcp.Stack
 	Logger  *slog.Logger
+	// OnReceive, if set, sees the payload of each received frame. It must not retain it.
+	OnReceive func(payload []byte)
 }
 
 // Endpoint is one node's side of all its peer connections. It is safe for concurrent use.
@@ -59,6 +61,7 @@ type Endpoint struct {
 	tlsConfig     *tls.Config
 	peerAddresses map[string]string
 	sockets       tcp.Stack
+	onReceive     func([]byte)
 	logger        *slog.Logger
 	membership    atomic.Pointer[proof.Membership] // written under mutex
 	extraPeers    atomic.Pointer[[]proof.Node]     // written under mutex
@@ -85,6 +88,7 @@ func NewEndpoint(options Options) (*Endpoint, error) {
 	endpoint := &Endpoint{
 		peerAddresses: options.PeerAddresses,
 		sockets:       options.Sockets,
+		onReceive:     options.OnReceive,
 		logger:        options.Logger,
 		handlers:      map[serviceKey]Handler{},
 		openSessions:  openSessionLimiter{countsBySource: map[string]int{}},
@@ -408,6 +412,7 @@ func (endpoint *Endpoint) establish(ctx context.Context, session *tls.Conn, acce
 		return nil, errors.Join(ctx.Err(), err)
 	}
 	conn := newConn(session)
+	conn.onReceive = endpoint.onReceive
 	err := endpoint.register(conn, session.ConnectionState())
 	if errors.Is(err, ErrUnknownPeer) && conn.peer.PublicKey != (proof.PublicKey{}) && (acceptsAnyKey || conn.isOpen) {
 		err = nil

@@ -1,7 +1,9 @@
 package backup_test
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -83,4 +85,61 @@ func TestBackupWithADamagedOrMissingPayloadIsRefused(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(f.directory, payload.DirectoryName)))
 	_, err = f.VerifyBackup(t.Context(), f.directory)
 	require.ErrorIs(t, err, durable.ErrCorrupt)
+}
+
+func readPayloadFiles(t *testing.T, directory string) (content []byte) {
+	paths, err := filepath.Glob(filepath.Join(directory, payload.DirectoryName, "*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		file, err := os.ReadFile(path)
+		require.NoError(t, err)
+		content = append(content, file...)
+	}
+	return content
+}
+
+func TestExtendedBackupLosesErasedPayloads(t *testing.T) {
+	f := newFixture(t)
+	f.source.ExecuteStatements("CREATE TABLE drivers (id BIGINT PRIMARY KEY, phone VARCHAR(4000)) POLICY (SELECT (phone) BY ALL)")
+	for id := range 20 {
+		f.source.ExecuteStatements(fmt.Sprintf("INSERT INTO drivers VALUES (%d, REPEAT('5', 2000))", id))
+	}
+	f.insertCountersignedRow()
+	_, err := f.CreateBackup(t.Context(), f.client, f.directory)
+	require.NoError(t, err)
+	var ciphertexts [][]byte
+	paths, err := filepath.Glob(filepath.Join(f.directory, payload.DirectoryName, "*.segment"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		input := bytes.NewReader(content)
+		_, err = durable.ReadRecord(input, durable.FileHeaderSize)
+		require.NoError(t, err)
+		for record, _, err := payload.ReadRecord(input); err == nil; record, _, err = payload.ReadRecord(input) {
+			ciphertexts = append(ciphertexts, record.Payloads[0].Content)
+		}
+	}
+	require.Len(t, ciphertexts, 20)
+
+	f.source.ExecuteStatements("DELETE FROM drivers", "ERASE HISTORY (phone) FROM drivers WHERE id = 0", "ERASE HISTORY (phone) FROM drivers WHERE id = 19")
+	f.insertCountersignedRow()
+	directories := []string{f.directory, t.TempDir()}
+	for _, directory := range directories {
+		_, err = f.CreateBackup(t.Context(), f.client, directory)
+		require.NoError(t, err)
+	}
+	for _, role := range []proof.Role{proof.RoleVerifier, proof.RoleReplica} {
+		directories = append(directories, t.TempDir())
+		_, err := f.RestoreBackup(t.Context(), f.directory, directories[len(directories)-1], role)
+		require.NoError(t, err)
+	}
+	for _, directory := range directories {
+		files := readPayloadFiles(t, directory)
+		for id, ciphertext := range ciphertexts {
+			require.Equal(t, id%19 > 0, bytes.Contains(files, ciphertext[:16]), "id=%d in %s", id, directory)
+		}
+	}
+	_, err = f.VerifyBackup(t.Context(), f.directory)
+	require.NoError(t, err)
 }

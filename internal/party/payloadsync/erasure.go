@@ -146,7 +146,9 @@ func (keeper *Keeper) knowsAllErasures(ctx context.Context) bool {
 
 // checkTombstones makes the slots of records agree with the recorded erasures. It deletes a content that a lagging sibling has written
 // to the shared object again, and marks a tombstone that no request explains as damaged.
-func (keeper *Keeper) checkTombstones(ctx context.Context, records []payload.Record) error {
+func (keeper *Keeper) checkTombstones(ctx context.Context, span payload.Span, records []payload.Record) error {
+	// The records of a local segment do not show what its object holds.
+	hasUnreadObject := span.IsFinished() && !span.IsArchived() && keeper.runtime.Archive != nil && keeper.runtime.Archive.IsRemote()
 	var restored []payload.Reference
 	var unconfirmed []*payload.Payload
 	for recordIndex := range records {
@@ -154,8 +156,8 @@ func (keeper *Keeper) checkTombstones(ctx context.Context, records []payload.Rec
 			slot := &records[recordIndex].Payloads[index]
 			if _, isErased := keeper.FindErasure(slot.Reference); !isErased && slot.State == payload.StateErased {
 				unconfirmed = append(unconfirmed, slot)
-			} else if isErased && slot.State != payload.StateErased {
-				if slot.State != payload.StateLost {
+			} else if isErased {
+				if hasUnreadObject || slot.State != payload.StateErased && slot.State != payload.StateLost {
 					restored = append(restored, slot.Reference)
 				}
 				slot.State, slot.Content = payload.StateErased, nil

@@ -177,7 +177,11 @@ func (store *Store) moveSegment(ctx context.Context, segment *finishedSegment, k
 	moved.objectHash = moved.getObjectHash(segment.segmentStart)
 	// A sibling's segment has the same bytes, so it may have uploaded the object, and erased more in it.
 	object := newObjectReader(store.options.Archive, &moved, segment.segmentStart)
-	stored, err := segmentReader{summary: &moved, content: object}.readFile(ctx)
+	var stored []byte
+	exists, err := object.archive.HasObject(ctx, object.object.Name)
+	if exists {
+		stored, err = segmentReader{summary: &moved, content: object}.readFile(ctx)
+	}
 	if errors.Is(err, durable.ErrCorrupt) {
 		stored = nil
 	} else if err != nil {

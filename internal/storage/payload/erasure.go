@@ -12,26 +12,42 @@ import (
 )
 
 // DeleteErased durably replaces the contents of the recorded erasures by tombstones. It writes only their slots, and rewrites only the
-// archived segments that have one. If the archive fails, it still completes the local files, and a later call does the rest.
+// archived segments that have one. If the archive fails, or the store lags too far to know their objects, it still completes the
+// local files, and a later call does the rest. Calls must not overlap.
 func (store *Store) DeleteErased(ctx context.Context) error {
 	erasures := store.ListUndeleted()
-	if len(erasures) == 0 {
-		return nil
-	}
 	references, lastHeight := make([]Reference, len(erasures)), proof.Height(0)
 	for index, erased := range erasures {
 		references[index], lastHeight = erased.Reference, max(lastHeight, erased.Height)
 	}
+	isFinal := store.knowsObjectsUpTo(lastHeight)
+	if !isFinal {
+		references = references[store.journal.attemptedCount:]
+	}
+	if len(references) == 0 {
+		return nil
+	}
 	store.options.Ledger.EvictCachedBatches(lastHeight)
 	if err := store.WriteTombstones(ctx, references); err != nil {
 		return err
+	} else if store.journal.attemptedCount = len(erasures); !isFinal {
+		return nil
 	}
 	store.journal.fileMutex.Lock()
 	defer store.journal.fileMutex.Unlock()
 	if len(store.ListUndeleted()) > len(erasures) { // The next call repeats these with the newer ones.
 		return nil
 	}
+	store.journal.attemptedCount = 0
 	return store.appendJournalRecord(journalRecord{cursor: store.GetErasureCursor(), isDeleted: true})
+}
+
+// knowsObjectsUpTo reports whether the segments that have ended at or below height are finished, so that their objects have names.
+func (store *Store) knowsObjectsUpTo(height proof.Height) bool {
+	store.indexMutex.RLock()
+	defer store.indexMutex.RUnlock()
+	isShared := store.options.Archive != nil && store.options.Archive.IsRemote()
+	return !isShared || store.Height() >= min(height, store.options.Ledger.Height()) && (len(store.open) < 2 || store.open[1].records[0].height > height)
 }
 
 // WriteTombstones is the part of DeleteErased that changes segments. It reorders references, and ignores those that have no slot.
@@ -60,7 +76,7 @@ func (store *Store) WriteTombstones(ctx context.Context, references []Reference)
 	for _, group := range groups {
 		failures = append(failures, store.eraseInFile(group))
 	}
-	if len(groups) == 0 || store.options.Archive == nil || !store.options.Archive.IsRemote() || store.options.IsLogNode {
+	if len(groups) == 0 || store.options.Archive == nil || store.options.IsLogNode {
 		return errors.Join(failures...)
 	}
 	if err := store.objectMutex.LockContext(ctx); err != nil {

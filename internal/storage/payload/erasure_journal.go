@@ -82,6 +82,8 @@ type erasureJournal struct {
 	// fileMutex serializes the writers, and guards size.
 	fileMutex sync.Mutex
 	size      int64
+	// attemptedCount is the number of undeleted erasures that DeleteErased has written to the local files.
+	attemptedCount int
 
 	mutex   sync.RWMutex
 	heights map[erasedKey]proof.Height

@@ -23,6 +23,12 @@ type Span struct {
 // IsFinished reports whether Store.ReplaceRecords repairs the span. Otherwise Store.WriteSlots does.
 func (span Span) IsFinished() bool { return span.finished != nil }
 
+// IsArchived reports whether a finished span is known to be only in the archive.
+func (span Span) IsArchived() bool {
+	content := span.finished.summary.Load()
+	return content != nil && content.object != nil
+}
+
 // IsLast reports whether no segment follows the span.
 func (span Span) IsLast() bool { return !span.hasSuccessor }
 

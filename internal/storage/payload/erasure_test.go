@@ -1,0 +1,190 @@
+package payload_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
+	"github.com/vinterhall/vinterdb/proof"
+)
+
+// useArchive returns the function that reads all objects of a new archive, which the nodes share.
+func useArchive(t *testing.T, nodes ...*testNode) (readObjects func() []byte) {
+	disk := vfs.NewMem()
+	require.NoError(t, disk.MkdirAll("/bucket", 0o700))
+	for _, node := range nodes {
+		shared, err := archive.New(archive.Options{FS: disk, Directory: "/archive", URL: "file:///bucket"})
+		require.NoError(t, err)
+		node.restart(func() { node.options.Archive = shared })
+	}
+	return func() (content []byte) {
+		names, err := disk.List("/bucket")
+		require.NoError(t, err)
+		for _, name := range names {
+			object, err := durable.ReadFile(disk, "/bucket/"+name)
+			require.NoError(t, err)
+			content = append(content, object...)
+		}
+		return content
+	}
+}
+
+func listCommitted(batches ...*proof.Batch) []payload.Payload {
+	return slices.DeleteFunc(listPayloads(batches...), func(slot payload.Payload) bool { return isAborted(slot.Position) })
+}
+
+func (node *testNode) recordErasures(payloads ...payload.Payload) {
+	var erasures []payload.Erasure
+	for _, slot := range payloads {
+		erasures = append(erasures, payload.Erasure{Reference: slot.Reference, Height: node.getLedger().Height()})
+	}
+	require.NoError(node.t, node.RecordErasures(erasures, payload.ErasureCursor{RequestCount: node.GetErasureCursor().RequestCount + 1}))
+}
+
+func (node *testNode) erasePayloads(payloads ...payload.Payload) {
+	node.recordErasures(payloads...)
+	require.NoError(node.t, node.DeleteErased(node.t.Context()))
+}
+
+func hasContent(files []byte, slot payload.Payload) bool {
+	return bytes.Contains(files, bytes.TrimRight(slot.Content, "\x00"))
+}
+
+func TestExactlyTheErasedPayloadsLeaveAllFilesThroughCrashes(t *testing.T) {
+	for seed := range uint64(20) {
+		node := newTestNode(t, seed, false)
+		readObjects, isErased := useArchive(t, node), map[payload.Reference]bool{}
+		for range 30 {
+			node.commitBatches(node.random.IntN(8))
+			committed := listCommitted(node.batches...)
+			for count := node.random.IntN(3); count > 0 && len(committed) > 0; count-- {
+				slot := committed[node.random.IntN(len(committed))]
+				node.recordErasures(slot)
+				isErased[slot.Reference] = true
+			}
+			switch node.random.IntN(6) {
+			case 0:
+				node.crash()
+			case 1:
+				node.settle()
+			case 2:
+				require.NoError(t, node.MoveToArchive(t.Context(), 0, int64(node.random.IntN(8<<10)), func() bool { return true }))
+			case 3:
+				require.NoError(t, node.DeleteErased(t.Context()))
+				node.crash()
+			}
+		}
+		node.settle()
+		require.NoError(t, node.DeleteErased(t.Context()))
+		node.crash()
+		require.Empty(t, node.ListUndeleted())
+		node.settle()
+		files := slices.Concat(node.readFiles("/payloads"), readObjects())
+		for _, slot := range listCommitted(node.batches...) {
+			content, state := node.Read(slot.Reference, nil)
+			if isErased[slot.Reference] {
+				require.Equal(t, payload.StateErased, state)
+				require.False(t, hasContent(files, slot), "seed=%d: %s", seed, slot.Reference)
+			} else {
+				require.Equal(t, slot.Content, content, "seed=%d: %s", seed, slot.Reference)
+			}
+		}
+	}
+}
+
+func newSiblings(t *testing.T) (first, second *testNode, readObjects func() []byte) {
+	first, second = newTestNode(t, 1, false), newTestNode(t, 2, false)
+	readObjects = useArchive(t, first, second)
+	first.commitBatches(50)
+	second.batches = first.batches
+	require.NoError(t, errors.Join(second.getLedger().AppendCommitted(first.batches, nil), second.getLedger().Sync()))
+	first.settle()
+	second.settle()
+	return first, second, readObjects
+}
+
+func TestErasureReachesTheObjectOfAnAbsentSibling(t *testing.T) {
+	absent, remaining, readObjects := newSiblings(t)
+	require.NoError(t, absent.MoveToArchive(t.Context(), 0, 0, nil))
+	committed := listCommitted(absent.batches...)
+	require.True(t, hasContent(readObjects(), committed[0]))
+	remaining.erasePayloads(committed[0])
+	require.False(t, hasContent(readObjects(), committed[0]))
+	content, _ := absent.Read(committed[1].Reference, nil)
+	require.Equal(t, committed[1].Content, content)
+}
+
+func TestLaggingSiblingNeitherUploadsAnErasedPayloadNorBelievesATombstone(t *testing.T) {
+	current, lagging, readObjects := newSiblings(t)
+	erased := listCommitted(current.batches...)[0]
+	current.erasePayloads(erased)
+	require.NoError(t, current.MoveToArchive(t.Context(), 0, 0, nil))
+	require.NoError(t, lagging.MoveToArchive(t.Context(), 0, 0, func() bool { return false }))
+	require.False(t, hasContent(readObjects(), erased))
+	require.True(t, hasContent(lagging.readFiles("/payloads"), erased))
+
+	// To a node that has applied all requests, the tombstone is damage.
+	require.NoError(t, lagging.MoveToArchive(t.Context(), 0, 0, func() bool { return true }))
+	require.True(t, hasContent(readObjects(), erased))
+	require.NoError(t, current.WriteTombstones(t.Context(), []payload.Reference{erased.Reference}))
+	require.False(t, hasContent(readObjects(), erased))
+}
+
+func TestUploadKeepsAPayloadThatOnlyTheObjectHas(t *testing.T) {
+	intact, damaged, _ := newSiblings(t)
+	require.NoError(t, intact.MoveToArchive(t.Context(), 0, 0, nil))
+	span, records, err := damaged.ReadSpan(t.Context(), 1)
+	require.NoError(t, err)
+	lost := records[0].Payloads[0]
+	records[0].Payloads[0] = payload.Payload{Reference: lost.Reference, State: payload.StateLost}
+	require.NoError(t, errors.Join(damaged.ReplaceRecords(span, records), damaged.MoveToArchive(t.Context(), 0, 0, nil)))
+	intact.requireComplete()
+	damaged.requireComplete()
+}
+
+func TestErasureOutlastsAChangeOfBranchAndSparesItsPayloads(t *testing.T) {
+	node := newTestNode(t, 1, false)
+	readObjects := useArchive(t, node)
+	node.commitBatches(60)
+	node.settle()
+	require.NoError(t, node.MoveToArchive(t.Context(), 0, 0, nil))
+	erased := slices.Concat(listCommitted(node.batches[:5]...), listCommitted(node.batches[20:]...))
+	node.recordErasures(erased...)
+	node.rollBack(20)
+	node.commitBatches(40)
+	node.settle()
+	require.NoError(t, node.DeleteErased(t.Context()))
+	files := slices.Concat(node.readFiles("/payloads"), node.readFiles("/branches"), readObjects())
+	for _, slot := range erased {
+		require.False(t, hasContent(files, slot), slot.Reference)
+	}
+	for _, slot := range listCommitted(node.batches[5:]...) {
+		content, _ := node.Read(slot.Reference, nil)
+		require.Equal(t, slot.Content, content)
+	}
+}
+
+func TestDamagedJournalKeepsItsEarlierRecords(t *testing.T) {
+	node := newTestNode(t, 1, false)
+	node.commitBatches(10)
+	committed := listCommitted(node.batches...)
+	node.recordErasures(committed[0])
+	node.recordErasures(committed[1])
+	node.restart(func() {
+		content, err := durable.ReadFile(node.disk, "/payloads/erasures")
+		require.NoError(t, err)
+		content[len(content)-10] ^= 1
+		require.NoError(t, durable.WriteFile(node.disk, "/payloads/erasures", content))
+	})
+	require.EqualValues(t, 1, node.GetErasureCursor().RequestCount)
+	node.recordErasures(committed[2])
+	node.crash()
+	require.Equal(t, 2, node.CountErasures())
+}
