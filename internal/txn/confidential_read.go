@@ -59,10 +59,15 @@ func (transaction *Transaction) OpenValue(schema *table.Schema, ordinal int, val
 
 // KeepsPayload reports whether assigning a plaintext to the column at ordinal leaves its sealed value as it is. It is false for an
 // unreadable value, whose error Update reports. With removesDroppedColumns it is also false for a payload that has a dropped column.
+// It counts as a write.
 func (transaction *Transaction) KeepsPayload(schema *table.Schema, ordinal int, sealed, assigned table.Value, removesDroppedColumns bool) bool {
 	values, rule := make([]table.Value, len(schema.Columns)), schema.GetConfidentialRule(schema.Columns[ordinal].ID)
 	opened, err := transaction.openCell(values, schema, rule, sealed)
-	return err == nil && values[ordinal] == assigned && (!removesDroppedColumns || !confidential.HasDroppedColumn(rule, opened.Plaintext))
+	isKept := err == nil && values[ordinal] == assigned && (!removesDroppedColumns || !confidential.HasDroppedColumn(rule, opened.Plaintext))
+	if cell, _ := table.DecodeCell(sealed); isKept { // openCell has decoded it.
+		transaction.addKeptPayload(&cell, &opened)
+	}
+	return isKept
 }
 
 // OpenRow is OpenValue for the elements of a decoded row that columns may contain. It decrypts each payload once.

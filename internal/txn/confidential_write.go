@@ -28,8 +28,26 @@ func (transaction *Transaction) ListAttachments() []proof.Attachment {
 	attachments := make([]proof.Attachment, len(transaction.payloads))
 	for index := range attachments {
 		attachments[index] = transaction.payloads[index].attachment
+		if transaction.isPayloadReplaced(index) {
+			attachments[index] = replacedAttachment
+		}
 	}
 	return attachments
+}
+
+// replacedAttachment stands for a payload that a later write of its transaction has replaced. No version refers to it, so no request could erase it.
+var replacedAttachment = proof.NewAttachment(proof.AttachmentPayload, []byte{0})
+
+func (transaction *Transaction) isPayloadReplaced(index int) bool {
+	write := transaction.payloads[index].write
+	schema, last := write.table.schema, write.row.lastWrite
+	if last == write || last.data == nil {
+		return last != write
+	}
+	return !slices.ContainsFunc(schema.Policy.ConfidentialRules, func(rule table.ConfidentialRule) bool {
+		cell, hasCell, err := decodeRowCell(schema, &rule, last.data)
+		return err != nil || hasCell && cell.PayloadID == table.PayloadID{Index: uint32(index)}
+	})
 }
 
 func (transaction *Transaction) countAttachmentBytes() (byteCount int) {
@@ -173,6 +191,8 @@ func (transaction *Transaction) updateCell(write *bufferedWrite, change *policy.
 	if err == nil && isChanged {
 		if isChanged, err = mergePlaintext(change, oldCell.LastColumn, opened.Plaintext); err != nil {
 			err = &keyring.UnreadableError{Reason: keyring.Invalid, Author: oldCell.Author}
+		} else if !isChanged {
+			transaction.addKeptPayload(&oldCell, &opened)
 		}
 	}
 	unreadable, isUnreadable := errors.AsType[*keyring.UnreadableError](err)

@@ -75,8 +75,9 @@ type Transaction struct {
 	hasFailedRefresh  bool
 	openIteratorCount int
 
-	keyring  *keyring.Keyring
-	payloads []ownPayload
+	keyring      *keyring.Keyring
+	payloads     []ownPayload
+	keptPayloads []keptPayload
 	// sharesKeys says that a write has wrapped a key for another party.
 	sharesKeys bool
 	// readsHistory is set by MarkHistoryRead.

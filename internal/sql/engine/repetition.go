@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
@@ -24,8 +26,9 @@ import (
 // earlierCommit is the transaction that committed under an idempotency key, and the progress of its repetition.
 type earlierCommit struct {
 	Commit
-	key  string
-	body txbody.Body
+	key      string
+	body     txbody.Body
+	payloads []payload.Reference
 	// record is nil if the body has none that the node can decrypt, as before format version 3.
 	record *requestrecord.Record
 	// matchedIndexes has the index in record of each of requestState.statements.
@@ -68,6 +71,16 @@ func (requests *requestControl) loadEarlierCommit(key string) (*earlierCommit, e
 	earlier.key = key
 	if earlier.record, err = requests.client.engine.requestCipher.Decrypt(snapshot.GetData, key, earlier.body.RequestRecord); err != nil {
 		return nil, err
+	} else if earlier.record == nil || !earlier.record.IsMasked {
+		return earlier, nil
+	}
+	switch salts, err := node.Keyring().ReadSalts(requests.client.Context(), slices.Concat(earlier.payloads, earlier.record.KeptPayloads)); {
+	case errors.Is(err, payload.ErrErased) || errors.Is(err, payload.ErrLost):
+		earlier.record = nil
+	case err != nil:
+		return nil, earlier.newUncomparedError(errUnavailablePayload)
+	default:
+		earlier.record.ToggleMask(salts)
 	}
 	return earlier, nil
 }
@@ -107,8 +120,14 @@ func readEarlierCommit(node Node, position proof.Position) (*earlierCommit, erro
 		TransactionHash: batch.TransactionHashes[position-batch.Header.FirstPosition], Position: position, Height: height, AffectedRows: outcome.AffectedRows,
 	}}
 	submissionIndex, transactionIndex, _ := batch.LocateTransaction(position)
-	if earlier.body, err = txbody.Decode(batch.Submissions[submissionIndex].Transactions[transactionIndex].Body); err != nil {
+	transaction := &batch.Submissions[submissionIndex].Transactions[transactionIndex]
+	if earlier.body, err = txbody.Decode(transaction.Body); err != nil {
 		return nil, err
+	}
+	for index := range transaction.Attachments {
+		if attachment := &transaction.Attachments[index]; attachment.Kind == proof.AttachmentPayload {
+			earlier.payloads = append(earlier.payloads, payload.NewReference(proof.AttachmentID{Position: position, Index: uint32(index)}, attachment))
+		}
 	}
 	return earlier, nil
 }
@@ -127,9 +146,10 @@ func (earlier *earlierCommit) reportMismatch() error {
 
 // These are causes for newUncomparedError.
 var (
-	errLateKey          = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "the key was set after a write statement")
-	errNoRecord         = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "it has no readable request record, as before format version 3 or under a party secret that this node lacks")
-	errIncompleteRecord = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "its record omits a statement that a node refused, or that preceded the key")
+	errLateKey            = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "the key was set after a write statement")
+	errNoRecord           = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "it has no readable request record, as before format version 3, after an erasure or under a party secret that this node lacks")
+	errUnavailablePayload = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "this node has not fetched its confidential values yet")
+	errIncompleteRecord   = sqlerror.NewError(sqlerror.CodeUnknownOutcome, "its record omits a statement that a node refused, or that preceded the key")
 )
 
 func (earlier *earlierCommit) newUncomparedError(cause error) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/txn"
 )
 
 // MaxRequestStatements limits the write statements of a transaction with an idempotency key.
@@ -150,9 +151,11 @@ func (execution *execution) describeStatement(fingerprint requestrecord.Fingerpr
 
 // computeRecordSize bounds the result of encryptRequest after one more statement.
 func (requests *requestControl) computeRecordSize() int {
-	const headerAndStatementBytes = 512
+	const headerAndStatementBytes, keptPayloadBytes = 512, 52 * txn.MaxKeptPayloads
 	if requests.idempotency.key == "" {
 		return 0
+	} else if requests.transactions.transaction.HasKeptPayloads() {
+		return requests.transactions.request.statementBytes + headerAndStatementBytes + keptPayloadBytes
 	}
 	return requests.transactions.request.statementBytes + headerAndStatementBytes
 }
@@ -181,6 +184,10 @@ func (requests *requestControl) encryptRequest() []byte {
 		record.MarkIncomplete(code)
 	} else if request.hasUnrecordedStatement {
 		record.MarkIncomplete(errLateKey.Code)
+	}
+	if salts, kept := requests.transactions.transaction.GetPayloadSalts(); salts != nil {
+		record.ToggleMask(salts)
+		record.KeptPayloads = kept
 	}
 	return requests.client.engine.requestCipher.Encrypt(requests.transactions.transaction.Rules(), requests.client.engine.node.Store().Height(), key, &record)
 }

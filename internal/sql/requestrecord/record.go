@@ -3,10 +3,12 @@
 package requestrecord
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
@@ -20,6 +22,9 @@ type Record struct {
 	// User is the name of the account that ran the transaction.
 	User       string
 	Statements []Statement
+	// IsMasked is set by ToggleMask. The salts of KeptPayloads then follow those of the transaction's own.
+	IsMasked     bool
+	KeptPayloads []payload.Reference
 }
 
 // Statement is a write statement and its reply.
@@ -53,6 +58,12 @@ func (record *Record) appendEncoding(buffer []byte) []byte {
 	for index := range record.Statements {
 		buffer = record.Statements[index].appendEncoding(buffer)
 	}
+	if record.IsMasked {
+		buffer = canon.AppendCount(buffer, len(record.KeptPayloads))
+		for index := range record.KeptPayloads {
+			buffer = record.KeptPayloads[index].Append(buffer)
+		}
+	}
 	return buffer
 }
 
@@ -76,6 +87,11 @@ func decodeRecord(encoded []byte) (*Record, error) {
 		reader.ReadInto(statement.Fingerprint[:])
 		statement.ErrorCode, statement.IsUndone, statement.HasAssignedID = sqlerror.Code(reader.ReadUvarint32()), reader.ReadBool(), reader.ReadBool()
 		statement.AssignedID, statement.Result, statement.RefusedCount = reader.ReadUvarint(), dml.ReadResult(&reader), reader.ReadUvarint()
+	}
+	if record.IsMasked = reader.Remaining() > 0; record.IsMasked {
+		for range reader.ReadCount(sha256.Size) {
+			record.KeptPayloads = append(record.KeptPayloads, payload.ReadReference(&reader))
+		}
 	}
 	return record, reader.Finish()
 }

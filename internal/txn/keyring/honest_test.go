@@ -71,6 +71,7 @@ func TestTransactionReadsItsOwnWritesAndAttachesOnlyBufferedOnes(t *testing.T) {
 	require.NoError(t, m.bufferUpdate(transaction, 2, assignments{termsColumn: nil}))
 	require.Equal(t, `[1 "secret terms"]`, m.readText(transaction, 1))
 	require.Len(t, transaction.ListAttachments(), 3)
+	require.Equal(t, []byte{0}, transaction.ListAttachments()[1].Content, "the payload that the last update has replaced")
 	m.RequireCommitted(m.commit(2, transaction))
 	m.requireReaders(1, `[1 "secret terms"]`, 1, 2)
 	m.requireReaders(2, `[4 NULL]`, 2)

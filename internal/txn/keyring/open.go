@@ -16,6 +16,8 @@ import (
 type Opened struct {
 	Key       confidential.PayloadKey
 	Plaintext []byte
+	// Salt is set only by Open.
+	Salt Salt
 }
 
 // IsReadable reports whether the party is in the set of a stored cell whose payload is not erased. A nil keyring reads nothing.
@@ -43,6 +45,7 @@ func (keyring *Keyring) Open(ctx context.Context, cell *table.Cell) (opened Open
 	} else if cap(content) <= maxPooledBytes {
 		*buffer = content
 	}
+	opened.Salt = GetSalt(content)
 	authorship := confidential.Authorship{NetworkID: keyring.networkID, Author: cell.Author}
 	if opened.Plaintext, err = authorship.Decrypt(content, opened.Key); errors.Is(err, confidential.ErrWrongKey) {
 		return opened, keyring.newBadWrapError(ctx, cell)
