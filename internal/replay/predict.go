@@ -34,7 +34,7 @@ func PredictAbort(
 	defer speculativeExecutorPool.Put(executor)
 	header := proof.Header{FormatVersion: membership.FormatVersion, Height: snapshot.Height() + 1, Timestamp: now}
 	executor.store, executor.isPredicting = store, true
-	executor.beginReading(state.SpeculativeReader{Snapshot: snapshot}, snapshot.Catalog(), &Prepared{Batch: &proof.Batch{Header: header}, membership: membership})
+	executor.beginReading(state.SpeculativeReader{Snapshot: snapshot}, snapshot.Catalog(), &Prepared{Batch: &proof.Batch{Header: header}, membership: membership, assumedCatalog: snapshot.Catalog()})
 	executor.beginChanges(unusedPosition)
 	maxWork := computeAllowance(len(transaction.Body)) + uint64(membership.Limits.MaxTransactionWorkBytes)
 	executor.party, executor.meter = &party, workMeter{allowance: maxWork, limit: maxWork, hasFullBudget: true}
