@@ -47,7 +47,7 @@ func (record *journalRecord) appendEncoding(buffer []byte) []byte {
 	encoded := canon.AppendBool(canon.AppendUvarint(slices.Clone(record.cursor.BranchID[:]), record.cursor.RequestCount), record.isDeleted)
 	encoded = canon.AppendCount(encoded, len(record.erasures))
 	for _, erased := range record.erasures {
-		encoded = canon.AppendUvarint(erased.Reference.Append(encoded), erased.Height)
+		encoded = canon.AppendUvarint(erased.Append(encoded), erased.Height)
 	}
 	return durable.AppendRecord(buffer, encoded)
 }
