@@ -108,14 +108,15 @@ func (counts *RowCounts) Add(other RowCounts) {
 // VerifiedSegment is the result of VerifySegment.
 type VerifiedSegment struct {
 	counts RowCounts
-	// marked has the segment's versions or, for SegmentChanges, those that they supersede.
-	marked *VersionSet
+	// live has the versions of a segment of rows. superseded has the predecessors of changes, which a set could not hold compactly.
+	live       *VersionSet
+	superseded []proof.VersionIndex
 }
 
 // VerifySegment checks that each version of stream is authentic, and that no change is missing. Only VerifySegments detects a missing row.
 func (export *VerifiedDatabaseExport) VerifySegment(segment Segment, stream io.Reader, visit RowVisitor) (*VerifiedSegment, error) {
 	input, summary, isChanges := bufferStream(stream), segment.GetSummary(), segment.Kind == SegmentChanges
-	verified := &VerifiedSegment{marked: NewVersionSet(summary.VersionCount)}
+	verified := &VerifiedSegment{live: NewVersionSet(uint64(segment.End))}
 	opener := streamOpener{input: input, networkID: export.networkID, hasDisclosures: export.HasDisclosures, counts: &verified.counts.Payloads}
 	var row ExportedRow
 	err := verifyStreamRange(input, summary, segment.Begin, segment.End, isChanges, func(index proof.VersionIndex, encoded []byte) error {
@@ -129,13 +130,13 @@ func (export *VerifiedDatabaseExport) VerifySegment(segment Segment, stream io.R
 			return proof.NewInvalidError("version index=%d has previous=%d", index, row.Previous)
 		case isChanges:
 			if verified.counts.ChangeCount++; row.HasPrevious {
-				verified.marked.Add(row.Previous)
+				verified.superseded = append(verified.superseded, row.Previous)
 			}
 		case row.IsTombstone:
-			verified.marked.Add(index)
+			verified.live.Add(index)
 			return nil
 		default:
-			verified.marked.Add(index)
+			verified.live.Add(index)
 			verified.counts.RowCount++
 		}
 		if row.IsTombstone {
@@ -184,10 +185,10 @@ func (export *VerifiedDatabaseExport) VerifySegments(ctx context.Context, worker
 			return err
 		}
 		segment := export.Segments[index]
-		if live := liveSets[segment.Table.ID]; segment.Kind == SegmentChanges {
-			live.removeAll(verified.marked)
-		} else {
-			live.addAll(verified.marked)
+		live := liveSets[segment.Table.ID]
+		live.addAll(verified.live)
+		for _, previous := range verified.superseded {
+			live.Remove(previous)
 		}
 		countsMutex.Lock()
 		defer countsMutex.Unlock()

@@ -81,24 +81,13 @@ func (set *VersionSet) FindNext(begin, end proof.VersionIndex) proof.VersionInde
 	return end
 }
 
-// combineWords calls combine with each word of other that is not 0, and the same word of set.
-func (set *VersionSet) combineWords(other *VersionSet, combine func(target *atomic.Uint64, word uint64)) {
+func (set *VersionSet) addAll(other *VersionSet) {
 	for pageIndex := range other.pages {
 		page := other.pages[pageIndex].Load()
 		for offset := 0; page != nil && offset < wordsPerPage; offset++ {
-			if word := page[offset].Load(); word != 0 {
-				combine(set.allocateWord(uint64(pageIndex*wordsPerPage+offset)), word)
-			}
+			set.allocateWord(uint64(pageIndex*wordsPerPage + offset)).Or(page[offset].Load())
 		}
 	}
-}
-
-func (set *VersionSet) addAll(other *VersionSet) {
-	set.combineWords(other, func(target *atomic.Uint64, word uint64) { target.Or(word) })
-}
-
-func (set *VersionSet) removeAll(other *VersionSet) {
-	set.combineWords(other, func(target *atomic.Uint64, word uint64) { target.And(^word) })
 }
 
 // computeBitmapRoot takes the set as the live bitmap of a table with versionCount versions.

@@ -108,6 +108,37 @@ func TestDatabaseExportFollowsSchemaChanges(t *testing.T) {
 	require.Contains(t, report.Summary[0], "database trade had exactly 1 table with exactly 2 rows")
 }
 
+func TestRawDatabaseExportKeepsTextButNotReservedColumnNames(t *testing.T) {
+	fixture := newFixture(t)
+	schema := &table.Schema{Database: "trade", Name: "t"}
+	textType := table.Type{Kind: table.TypeVarChar, Length: 9, Collation: table.Collation0900AICIV1}
+	schema.PrimaryKey = []table.ColumnID{schema.AddColumn(table.Column{Name: "Ledger_Imported", Type: textType})}
+	schema = fixture.CreateTable(1, schema)
+	fixture.CommitWrites(1, schema, replaytest.NewInsert(schema, table.NewString("=A1")))
+	fixture.CommitWrites(1, schema, replaytest.NewDelete(schema, table.NewString("=A1")))
+	options := auditor.ExportOptions{OutputDirectory: t.TempDir(), IsRaw: true}
+	_, err := fixture.client.DownloadDatabaseExport(t.Context(), audit.Query{Database: "trade", Height: 2, ChangesTo: fixture.Countersign().LastHeight}, options)
+	require.NoError(t, err)
+	_, err = offline.VerifyPath(t.Context(), fixture.Trust, options.OutputDirectory, nil)
+	require.NoError(t, err)
+	require.Contains(t, readFiles(t, options.OutputDirectory, ".csv")["t-64/changes-000.raw.csv"], ",ledger_imported,Ledger_Imported (column 1)\n3,2,write,,0,0,=A1\n4,3,delete,0,1,,\n")
+}
+
+// The heights select each way in which a prover finds the live versions: from the earlier ones, from the keys and from the later ones.
+func TestExportOfAHotRowAtEachAge(t *testing.T) {
+	fixture := newFixture(t)
+	schema := audittest.CreateOffers(fixture.Ledger)
+	fixture.CommitWrites(1, schema, replaytest.NewInsert(schema, audittest.NewOffer(1, 0, 0)...))
+	for range 200 {
+		fixture.CommitWrites(1, schema, replaytest.NewUpdate(schema, audittest.NewOffer(1, int64(fixture.Store.Height()+1), 0)...))
+	}
+	fixture.Countersign()
+	for _, height := range []proof.Height{10, 100, 200} {
+		directory, _ := fixture.exportDatabase(audit.Query{Database: "trade", Height: height})
+		require.Contains(t, readFiles(t, directory, ".csv")["offers-64/rows-000.csv"], fmt.Sprintf("note\n%d,0,1,%d,0.00,", height-3, height))
+	}
+}
+
 func TestDatabaseExportHasAMovedTableOnlyWhileItIsInTheDatabase(t *testing.T) {
 	dispute := newDispute(t)
 	schema, startHeight := dispute.GetOffersSchema(), dispute.Store.Height()
@@ -303,6 +334,17 @@ func TestDatabaseExportResumesAndRepairsItsSegments(t *testing.T) {
 	require.NoError(t, err)
 	require.ElementsMatch(t, []int{1, 1, 2, 2, 3, 3}, requested)
 	require.Equal(t, readFiles(t, expected, ""), readFiles(t, options.OutputDirectory, ""))
+}
+
+func TestLostConnectionIsNoFailedCheck(t *testing.T) {
+	dispute, query := newTwoTableDispute(t)
+	_, err := dispute.startInterceptingProver(func(_ int, response http.ResponseWriter) bool {
+		response.Header().Set("Content-Length", "1000")
+		_, _ = response.Write([]byte{0, 0, 1})
+		return true
+	}).DownloadDatabaseExport(t.Context(), query, auditor.ExportOptions{OutputDirectory: t.TempDir()})
+	require.ErrorContains(t, err, "repeat the command")
+	require.False(t, auditor.IsVerificationFailure(err), "%v", err)
 }
 
 func TestAnotherVerifierCompletesAnExportFromWhichOneOmittedARow(t *testing.T) {

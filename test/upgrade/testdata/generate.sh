@@ -35,6 +35,9 @@ save_document absence.json prove --table trade.offers --key 13
 save_document range.json prove --table trade.offers --index by_product --key oats
 save_document changes.json changes --table trade.products --from-height 1
 save_document export export --table trade.offers
+if vinterdb-audit export --help | grep -q -e --database; then
+	save_document database export --database trade --height 5 --changes-to "$(vinterdb sql --data-dir network -e "SELECT LEDGER_HEIGHT()")"
+fi
 save_document statement.json statement
 vinterdb sql --data-dir network -e "SELECT LEDGER_RECEIPT(5)" >documents/countersigned-receipt.json
 vinterdb sql --data-dir network -e "SELECT LEDGER_RECEIPT(MAX(position)) FROM ledger.transactions WHERE outcome = 'aborted'" >documents/aborted-receipt.json
