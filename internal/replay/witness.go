@@ -5,14 +5,21 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-// A body with more than maxUndividedOperations reads and writes is divided into about maxWitnessParts parts, whose reads overlap.
-const maxUndividedOperations, maxWitnessParts = 16, 32
+const (
+	// A body with more than twice partLength reads and writes is staged in parts of that length, of which maxConcurrentParts read at once.
+	partLength, maxConcurrentParts = 8, 32
+	// Staging costs about as much as replay, so a body of more than maxUnsampledParts is staged only if one part in
+	// samplingInterval needs a witness.
+	maxUnsampledParts, samplingInterval = 12, 32
+)
 
 // addWitnesses passes the witnesses of a batch to the store. They only fill caches.
 func (replayer *Replayer) addWitnesses(batch *proof.Batch) {
@@ -90,37 +97,51 @@ func (replayer *Replayer) BuildWitness(
 	} else if len(transaction.IdempotencyKey) > 0 {
 		run.body.idempotencyKey = decoder.buildIdempotencyKey(transaction.Party, transaction.IdempotencyKey)
 	}
-	decoder.resolveBody(&run.body, snapshot.Catalog(), 1)
-	if readCount, writeCount := run.body.CountOperations(); readCount+writeCount <= maxUndividedOperations {
-		run.stagePart(&run.body)
-	} else {
-		var parts sync.WaitGroup
-		for _, part := range divideBody(&run.body, max(maxUndividedOperations/2, (readCount+writeCount)/maxWitnessParts)) {
-			parts.Go(func() { run.stagePart(&part) })
-		}
-		parts.Wait()
+	if readCount, writeCount := run.body.CountOperations(); readCount+writeCount <= 2*partLength {
+		run.stagePart(&run.body, decoder)
+		return builder.Finish()
+	}
+	sampled, others := divideBody(&run.body)
+	if run.stageParts(sampled); len(sampled)+len(others) <= maxUnsampledParts || !builder.IsEmpty() {
+		run.stageParts(others)
 	}
 	return builder.Finish()
 }
 
-// divideBody returns bodies with at most partLength reads or writes each. The first has the idempotency key and the commands.
-func divideBody(body *preparedBody, partLength int) []preparedBody {
-	parts, derivedRows := []preparedBody{{Body: txbody.Body{Commands: body.Commands}, idempotencyKey: body.idempotencyKey}}, body.derivedRows
-	addPart := func(access txbody.TableAccess) {
-		parts = append(parts, preparedBody{
-			Body: txbody.Body{SnapshotHeight: body.SnapshotHeight, Tables: []txbody.TableAccess{access}}, derivedRows: derivedRows[:len(access.Writes)],
-		})
-		derivedRows = derivedRows[len(access.Writes):]
+// divideBody returns bodies with at most partLength reads or writes of one table. The first has the idempotency key and the commands.
+func divideBody(body *preparedBody) (sampled, others []preparedBody) {
+	sampled = []preparedBody{{Body: txbody.Body{Commands: body.Commands}, idempotencyKey: body.idempotencyKey}}
+	addPart := func(ordinal int, access txbody.TableAccess) {
+		part := preparedBody{Body: txbody.Body{SnapshotHeight: body.SnapshotHeight, Tables: []txbody.TableAccess{access}}}
+		if ordinal%samplingInterval == 0 {
+			sampled = append(sampled, part)
+		} else {
+			others = append(others, part)
+		}
 	}
 	for _, access := range body.Tables {
-		for reads := range slices.Chunk(access.Reads, partLength) {
-			addPart(txbody.TableAccess{ID: access.ID, SchemaVersion: access.SchemaVersion, Reads: reads})
+		for ordinal, reads := range slices.Collect(slices.Chunk(access.Reads, partLength)) {
+			addPart(ordinal, txbody.TableAccess{ID: access.ID, SchemaVersion: access.SchemaVersion, Reads: reads})
 		}
-		for writes := range slices.Chunk(access.Writes, partLength) {
-			addPart(txbody.TableAccess{ID: access.ID, SchemaVersion: access.SchemaVersion, Writes: writes})
+		for ordinal, writes := range slices.Collect(slices.Chunk(access.Writes, partLength)) {
+			addPart(ordinal, txbody.TableAccess{ID: access.ID, SchemaVersion: access.SchemaVersion, Writes: writes})
 		}
 	}
-	return parts
+	return sampled, others
+}
+
+func (run *witnessRun) stageParts(parts []preparedBody) {
+	var workers errgroup.Group
+	workers.SetLimit(maxConcurrentParts)
+	for index := range parts {
+		workers.Go(func() error {
+			decoder := run.replayer.decoderPool.Get().(*bodyDecoder)
+			defer run.replayer.releaseDecoder(decoder)
+			run.stagePart(&parts[index], decoder)
+			return nil
+		})
+	}
+	_ = workers.Wait() // The builder has the errors.
 }
 
 // witnessWorker has the reusable memory of stagePart.
@@ -132,7 +153,7 @@ type witnessWorker struct {
 
 var witnessWorkerPool = sync.Pool{New: func() any { return &witnessWorker{executor: executor{workerCount: 1}} }}
 
-func (run *witnessRun) stagePart(part *preparedBody) {
+func (run *witnessRun) stagePart(part *preparedBody, decoder *bodyDecoder) {
 	if run.builder.IsFinished() {
 		return
 	}
@@ -141,6 +162,7 @@ func (run *witnessRun) stagePart(part *preparedBody) {
 	worker.reader.Reset(run.builder)
 	defer worker.reader.Flush()
 	replayer, objects := run.replayer, run.prepared.assumedCatalog
+	decoder.resolveBody(part, objects, 1)
 	worker.requester = rowRequester{catalog: objects, sink: &worker.reader, plans: &replayer.insertPlans, keyBuffer: worker.requester.keyBuffer}
 	worker.requester.requestBody(part, run.party.ID, run.batch.Header.Rules(), proof.Height(replayer.oldestSnapshot.Load()))
 	if len(part.Commands) > 0 || !canStageWrites(objects, &part.Body) {
@@ -150,7 +172,7 @@ func (run *witnessRun) stagePart(part *preparedBody) {
 	executor.store = replayer.store
 	executor.beginReading(&worker.reader, objects, &run.prepared)
 	executor.beginChanges(unusedPosition)
-	maxWork := computeAllowance(len(run.transaction.Body)) + uint64(run.prepared.membership.Limits.MaxTransactionWorkBytes)/maxWitnessParts
+	maxWork := computeAllowance(len(run.transaction.Body)) + uint64(run.prepared.membership.Limits.MaxTransactionWorkBytes)/maxConcurrentParts
 	executor.party, executor.meter = &run.party, workMeter{allowance: maxWork, limit: maxWork}
 	executor.cells.beginTransaction(run.transaction)
 	_, _ = executor.stageWrites(&part.Body, part.derivedRows) // Replay decides about an abort, and the builder has the errors of reads.

@@ -123,7 +123,7 @@ func TestWitnessesReplaceEveryReadOfTheArchive(t *testing.T) {
 	t.Parallel()
 	ledger := newWitnessLedger(t)
 	for _, statement := range coldStatements {
-		for _, writesPerTransaction := range []int{1, 50} {
+		for _, writesPerTransaction := range []int{1, 100} {
 			name, byteCount := fmt.Sprintf("%s, writesPerTransaction=%d", statement.name, writesPerTransaction), 0
 			edit := func(transaction *proof.Transaction) {
 				content := ledger.buildWitness(transaction)

@@ -62,6 +62,13 @@ func (store *Store) NewWitnessBuilder(ctx context.Context, maxBytes int) (*Witne
 // GetSnapshot returns the state that the builder's readers read.
 func (builder *WitnessBuilder) GetSnapshot() *Snapshot { return builder.snapshot }
 
+// IsEmpty reports whether the witness has no entry so far.
+func (builder *WitnessBuilder) IsEmpty() bool {
+	builder.mutex.Lock()
+	defer builder.mutex.Unlock()
+	return len(builder.encoded) == 0
+}
+
 // IsFinished reports whether further reads would add nothing, because the witness is full or a read has failed.
 func (builder *WitnessBuilder) IsFinished() bool {
 	builder.mutex.Lock()
