@@ -80,8 +80,11 @@ func (w *window) getCredit(now time.Duration) float64 {
 // isFull counts nextWeight toward the party's share. Otherwise each party could exceed the total limit by a whole submission.
 func (w *window) isFull(now time.Duration, party proof.PartyID, nextWeight, partyCount int) bool {
 	weight := w.weightByParty[party]
-	if weight >= maxPartyWeight || w.totalWeight < minTotalWeight {
-		return weight >= maxPartyWeight
+	if weight >= maxPartyWeight {
+		// A load that delays no other party may keep what replay drains in half of creditTime, which hides the reads of cold data.
+		return weight < w.totalWeight || weight >= min(int(w.getCredit(now))/2, maxTotalWeight)
+	} else if w.totalWeight < minTotalWeight {
+		return false
 	}
 	limit := min(minTotalWeight+int(w.getCredit(now)), maxTotalWeight)
 	return w.totalWeight >= limit && weight+nextWeight > limit/partyCount

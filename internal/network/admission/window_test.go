@@ -83,3 +83,18 @@ func TestWindowKeepsTheQueueOfSaturatedLinksShort(t *testing.T) {
 		require.Greater(t, len(deliveryTimes)*submissionBytes, int(0.95*duration.Seconds()*float64(linkBytesPerSecond)), "the links stay busy")
 	}
 }
+
+func TestALonePartyMayKeepWhatReplayDrainsQuickly(t *testing.T) {
+	controller, membership := NewController(), newMembership(t, 2, 1)
+	submit := func(party proof.PartyID, height proof.Height, weight int) (isOpen bool) {
+		controller.Charge(0, party, height, &proof.Submission{Encoded: make([]byte, weight)})
+		return controller.GetReadyTime(0, 1, 1, membership) == 0
+	}
+	controller.AddProgress(0, 1, 1)
+	require.True(t, submit(1, 1, 4*maxPartyWeight))
+	require.True(t, submit(1, 2, maxPartyWeight))
+	require.False(t, submit(1, 2, maxPartyWeight), "half of the replayed weight")
+	controller.AddProgress(0, 1, 2)
+	require.True(t, submit(1, 3, maxPartyWeight))
+	require.False(t, submit(2, 3, 1), "another party is waiting")
+}
