@@ -63,7 +63,10 @@ func (replayer *Replayer) prefetchRows(prepared *Prepared) {
 	go func() {
 		defer close(prepared.rowsLoaded)
 		defer replayer.loadingCount.Add(-1)
-		loadRows()
+		startTime := time.Now()
+		if loadRows(); replayer.store.HasSpareReads() {
+			prepared.readLatency = time.Since(startTime)
+		}
 	}()
 }
 

@@ -24,6 +24,7 @@ type Prepared struct {
 	// rowsLoaded, unless nil, is closed once prefetcher has read its uncached rows. uncachedCounts has their number by party.
 	rowsLoaded     chan struct{}
 	uncachedCounts map[proof.PartyID]int
+	readLatency    time.Duration
 	// runningTaskCount is guarded by the speculator's mutex.
 	runningTaskCount int
 	// decoders own the lists in the bodies.

@@ -63,6 +63,9 @@ type Result struct {
 	// that which preceded the transactions.
 	DiskWait      time.Duration
 	PrefetchWaits []PartyWait
+	// ReadLatency is the duration of the batch's reads in the background, unless they had to queue. Those of later batches overlap
+	// it, so it delays the batch without using up replay's capacity.
+	ReadLatency time.Duration
 	// SubmissionDurations has the part of Durations.Execute that each submission took.
 	SubmissionDurations []time.Duration
 	// WasPreparedEarly says that the batch came from OfferEarlyBatch, and WasExecutedEarly that its execution began before it was read.
@@ -160,7 +163,7 @@ func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
 	if batch.prepared.rowsLoaded != nil {
 		<-batch.prepared.rowsLoaded
 	}
-	batch.result = &Result{DiskWait: timer.GetStallTime(), FollowsRewind: followsRewind}
+	batch.result = &Result{DiskWait: timer.GetStallTime(), ReadLatency: batch.prepared.readLatency, FollowsRewind: followsRewind}
 	batch.writer, err = replayer.store.Begin()
 	if err != nil {
 		return wrapBatchError(batch.prepared, err)

@@ -77,9 +77,9 @@ func (meter *Meter) AddWork(party proof.PartyID, weight int, duration time.Durat
 }
 
 // FinishBatch follows the calls of AddWork for a batch. It reports whether the node has just fallen behind, and
-// should end the sample at once.
-func (meter *Meter) FinishBatch(arrivalTime, now time.Duration) (isReportUrgent bool) {
-	meter.busyTime += max(0, now-max(arrivalTime, meter.lastAppliedTime))
+// should end the sample at once. The batch could not have started within readLatency of its arrival, however idle the node was.
+func (meter *Meter) FinishBatch(arrivalTime, readLatency, now time.Duration) (isReportUrgent bool) {
+	meter.busyTime += max(0, now-max(arrivalTime+readLatency, meter.lastAppliedTime))
 	meter.lastAppliedTime = now
 	return !meter.wasBehind && now-arrivalTime >= meter.policy.behindDelay && now-meter.lastSampleTime >= minSampleInterval
 }

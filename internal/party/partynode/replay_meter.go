@@ -56,7 +56,7 @@ func (m *replayMeter) observeBatch(batch *proof.Batch, result *replay.Result) {
 		m.meter.AddWork(wait.Party, 0, wait.Duration)
 	}
 	m.lastArrivalTime = m.findArrivalTime(batch.Header.Height)
-	if isReportUrgent := m.meter.FinishBatch(m.lastArrivalTime, time.Since(m.startTime)); isReportUrgent {
+	if isReportUrgent := m.meter.FinishBatch(m.lastArrivalTime, result.ReadLatency, time.Since(m.startTime)); isReportUrgent {
 		select {
 		case m.urgentReports <- struct{}{}:
 		default:

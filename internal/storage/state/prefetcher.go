@@ -66,6 +66,9 @@ func (prefetcher *Prefetcher) LoadRows() {
 	_ = slotLoader{store: store, base: prefetcher.base, readSlots: store.prefetchSlots}.loadSlots(prefetcher.slots.slots, maxEarlyPrefetchBytes)
 }
 
+// HasSpareReads reports whether the Prefetchers use at most half of their concurrent reads.
+func (store *Store) HasSpareReads() bool { return len(store.prefetchSlots) <= maxPrefetchReads/2 }
+
 // AdoptRows takes over the lookups of prefetcher, which then ends, and repeats those that are outdated or missing.
 // It must be the batch's first access.
 func (writer *Writer) AdoptRows(prefetcher *Prefetcher) error {

@@ -69,7 +69,7 @@ func (r *replayer) replayNextBatch() {
 		for index := range submissions {
 			r.meter.AddWork(parties[index], admission.GetWeight(&submissions[index]), durations[index])
 		}
-		isReportUrgent := r.meter.FinishBatch(arrivalTime, w.now)
+		isReportUrgent := r.meter.FinishBatch(arrivalTime, 0, w.now)
 		r.height, r.maxDelay = r.height+1, max(r.maxDelay, w.now-arrivalTime)
 		if isReportUrgent {
 			r.sendReport()
