@@ -18,12 +18,23 @@ const (
 	// because each has one request at a time.
 	MinOverloadLength = 256
 	// Overload begins if the delay exceeds MaxQueueDelay throughout overloadWindow, ends above minOverloadDelay, and
-	// the queue loses less than 1/minDrainDivisor of its length meanwhile. It ends after an overloadWindow without a refusal.
+	// the queue loses less than 1/minDrainDivisor of its length meanwhile. It ends after recoveryDuration without a refusal,
+	// which outlasts the pauses in which throttling clients send less than the capacity.
 	// minOverloadDelay spares a pool of connections that merely keeps the node busy, whose queue cannot grow.
 	minOverloadDelay = 3 * MaxQueueDelay
 	overloadWindow   = 200 * time.Millisecond
+	recoveryDuration = 500 * time.Millisecond
 	minDrainDivisor  = 10
 )
+
+// GetHeadStart returns how much older a new transaction must be to run before a statement of an open one. In a long queue that
+// covers the delays until shedding begins, which an admitted transaction would otherwise pay for each of its statements.
+func GetHeadStart(queueLength int) time.Duration {
+	if queueLength >= MinOverloadLength {
+		return minOverloadDelay
+	}
+	return MaxQueueDelay
+}
 
 // OverloadDetector tells overload from the backlog after a stall, which drains by itself. The zero value is not
 // overloaded. It is not safe for concurrent use.
@@ -43,7 +54,7 @@ func (detector *OverloadDetector) ShouldRefuse(now time.Time, delay time.Duratio
 	if !now.Before(detector.overloadEnd) && !detector.detectStandingQueue(now, delay, queueLength) {
 		return false
 	}
-	detector.windowStart, detector.overloadEnd = time.Time{}, now.Add(overloadWindow)
+	detector.windowStart, detector.overloadEnd = time.Time{}, now.Add(recoveryDuration)
 	return true
 }
 

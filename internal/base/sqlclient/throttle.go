@@ -2,7 +2,6 @@ package sqlclient
 
 import (
 	"math"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -10,50 +9,58 @@ import (
 )
 
 const (
-	// A Throttle sends attemptsPerAcceptance attempts for each that the party has accepted in about the last
-	// throttleMemory, and unthrottledCount more.
-	attemptsPerAcceptance = 1.2
-	unthrottledCount      = 10
-	throttleMemory        = 500 * time.Millisecond
+	// After a shed attempt, a Throttle sends attemptsPerAcceptance times the rate that the party has accepted in about the last
+	// rateMemory, plus minAttemptsPerSecond. That factor grows by 1 per second, until throttleDuration has passed without another.
+	attemptsPerAcceptance = 1.1
+	minAttemptsPerSecond  = 20
+	rateMemory            = 250 * time.Millisecond
+	throttleDuration      = 2 * time.Second
+	// Unused attempts accumulate for burstDuration, and up to at least minBurstCount.
+	burstDuration = 20 * time.Millisecond
+	minBurstCount = 10
 )
 
 // errThrottled is what the node would probably have answered.
 var errThrottled = &mysql.MySQLError{Number: 1637, SQLState: [5]byte([]byte("40000")), Message: "The party's nodes are shedding transactions, so the client did not send this attempt"}
 
-// Throttle keeps retries from an overloaded party, where each refusal costs a fifth of a transaction. The zero value
+// Throttle keeps retries from an overloaded party, where each refusal costs a sixth of a transaction. The zero value
 // is ready, and it is safe for concurrent use.
 type Throttle struct {
 	mutex sync.Mutex
-	// Both counts decay exponentially, and were current at updateTime.
-	attemptCount, acceptedCount float64
-	updateTime                  time.Time
+	// acceptedRate, per second, and creditCount were current at updateTime.
+	acceptedRate, creditCount float64
+	updateTime, shedTime      time.Time
 }
 
 // AdmitAttempt returns an error for which IsShed is true, or nil. After nil, pass the attempt's result to RecordResult.
 func (throttle *Throttle) AdmitAttempt() error {
 	throttle.mutex.Lock()
 	defer throttle.mutex.Unlock()
-	throttle.decayCounts()
-	if rand.Float64()*throttle.attemptCount <= attemptsPerAcceptance*throttle.acceptedCount+unthrottledCount {
+	if throttle.advanceTime(); throttle.updateTime.Sub(throttle.shedTime) > throttleDuration {
 		return nil
+	} else if throttle.creditCount < 1 {
+		return errThrottled
 	}
-	throttle.attemptCount++
-	return errThrottled
+	throttle.creditCount--
+	return nil
 }
 
 // RecordResult counts every result but a shed transaction as accepted.
 func (throttle *Throttle) RecordResult(err error) {
 	throttle.mutex.Lock()
 	defer throttle.mutex.Unlock()
-	throttle.decayCounts()
-	throttle.attemptCount++
-	if !IsShed(err) {
-		throttle.acceptedCount++
+	if throttle.advanceTime(); IsShed(err) {
+		throttle.shedTime = throttle.updateTime
+	} else {
+		throttle.acceptedRate += 1 / rateMemory.Seconds()
 	}
 }
 
-func (throttle *Throttle) decayCounts() {
+func (throttle *Throttle) advanceTime() {
 	now := time.Now()
-	factor := math.Exp(-float64(now.Sub(throttle.updateTime)) / float64(throttleMemory))
-	throttle.attemptCount, throttle.acceptedCount, throttle.updateTime = throttle.attemptCount*factor, throttle.acceptedCount*factor, now
+	elapsed := now.Sub(throttle.updateTime).Seconds()
+	throttle.acceptedRate, throttle.updateTime = throttle.acceptedRate*math.Exp(-elapsed/rateMemory.Seconds()), now
+	factor := attemptsPerAcceptance + min(now.Sub(throttle.shedTime), throttleDuration).Seconds()
+	rate := factor*throttle.acceptedRate + minAttemptsPerSecond
+	throttle.creditCount = min(throttle.creditCount+rate*elapsed, max(rate*burstDuration.Seconds(), minBurstCount))
 }

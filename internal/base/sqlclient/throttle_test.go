@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// offerAttempts makes ten attempts per millisecond for a second, of which the node accepts capacity per millisecond.
-func offerAttempts(throttle *Throttle, capacity int) (sentCount, acceptedCount int) {
+// offerAttempts makes attemptCount attempts per millisecond for a second, of which the node accepts capacity per millisecond.
+func offerAttempts(throttle *Throttle, attemptCount, capacity int) (sentCount, acceptedCount int) {
 	for credit, step := 0, 0; step < 1000; step++ {
 		credit = min(credit+capacity, 50*capacity)
-		for range 10 {
+		for range attemptCount {
 			if throttle.AdmitAttempt() != nil {
 				continue
 			}
@@ -32,17 +32,27 @@ func offerAttempts(throttle *Throttle, capacity int) (sentCount, acceptedCount i
 func TestThrottleSendsLittleMoreThanThePartyAccepts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var throttle Throttle
-		sentCount, _ := offerAttempts(&throttle, 10)
+		sentCount, _ := offerAttempts(&throttle, 10, 10)
 		require.Equal(t, 10_000, sentCount)
-		for range 4 {
-			offerAttempts(&throttle, 2)
-		}
-		sentCount, acceptedCount := offerAttempts(&throttle, 2)
-		require.InDelta(t, 2000, acceptedCount, 100)
-		require.Less(t, sentCount, 2700)
-		for range 8 {
-			sentCount, _ = offerAttempts(&throttle, 10)
-		}
-		require.Equal(t, 10_000, sentCount)
+		offerAttempts(&throttle, 10, 2)
+		sentCount, acceptedCount := offerAttempts(&throttle, 10, 2)
+		require.InDelta(t, 2000, acceptedCount, 20)
+		require.Less(t, sentCount, 2300)
+		sentCount, _ = offerAttempts(&throttle, 1, 2)
+		require.Greater(t, sentCount, 995, "a load below the capacity passes at once")
+
+		offerAttempts(&throttle, 10, 2)
+		offerAttempts(&throttle, 10, 10)
+		sentCount, _ = offerAttempts(&throttle, 10, 10)
+		require.Equal(t, 10_000, sentCount, "a higher capacity is used after a second")
+	})
+}
+
+func TestThrottleKeepsProbingAPartyThatShedsEverything(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var throttle Throttle
+		offerAttempts(&throttle, 10, 0)
+		sentCount, _ := offerAttempts(&throttle, 10, 0)
+		require.InDelta(t, minAttemptsPerSecond, sentCount, 1)
 	})
 }

@@ -184,8 +184,8 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 			}
 		default:
 			result.errorCount++
-			// Reconnecting to a party's only node would not help, and the handshakes would slow its catch-up.
-			if class != sqlclient.Overloaded && (class != sqlclient.Unavailable || c.monitor != nil) {
+			// Reconnecting would not help while no node of the party is current, and the handshakes would slow its catch-up.
+			if class != sqlclient.Overloaded && (class != sqlclient.Unavailable || c.monitor != nil && c.monitor.HasCurrentNode()) {
 				c.changeNode()
 			}
 			c.rollBack()

@@ -8,7 +8,7 @@ import (
 )
 
 // readyQueue holds the sockets that have input. One with priority passes the others, except those that arrived over
-// priority.MaxQueueDelay before it. So each request is served or refused in bounded time.
+// priority.GetHeadStart before it. So each request is served or refused in bounded time.
 type readyQueue struct {
 	prioritized, ordinary socketQueue
 	detector              priority.OverloadDetector
@@ -56,7 +56,7 @@ func (queue *readyQueue) addSocket(socket *Socket, now time.Time) {
 // takeSocket requires a socket in the queue.
 func (queue *readyQueue) takeSocket(now time.Time) (_ *Socket, isOverdue bool) {
 	prioritized, ordinary := &queue.prioritized, &queue.ordinary
-	if ordinary.countSockets() == 0 || prioritized.countSockets() > 0 && prioritized.getFirstTime().Sub(ordinary.getFirstTime()) <= priority.MaxQueueDelay {
+	if ordinary.countSockets() == 0 || prioritized.countSockets() > 0 && prioritized.getFirstTime().Sub(ordinary.getFirstTime()) <= priority.GetHeadStart(queue.countSockets()) {
 		first := prioritized.takeFirst()
 		queue.totalDelay += now.Sub(first.readyTime)
 		return first.socket, false
