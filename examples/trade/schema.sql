@@ -151,3 +151,20 @@ CREATE TABLE shipment_events (
   INSERT CHECK (EXISTS (SELECT 1 FROM shipments WHERE id = NEW.shipment_id)),
   ALTER BY QUORUM
 ) */;
+
+-- Who drives a shipment. Only the carrier and the recipient can read that, and the carrier can erase it for good:
+--   UPDATE deliveries SET driver = NULL, phone = NULL WHERE shipment_id = 1;
+--   ERASE HISTORY (driver) FROM deliveries WHERE shipment_id = 1;
+CREATE TABLE deliveries (
+  shipment_id BIGINT       NOT NULL PRIMARY KEY,
+  carrier     VARCHAR(64)  NOT NULL,
+  recipient   VARCHAR(64)  NOT NULL,
+  driver      VARCHAR(100),
+  phone       VARCHAR(32)
+) /*!99999 POLICY (
+  SELECT (driver, phone) BY (carrier, recipient) ERASE BY (carrier),
+  OWNER COLUMN carrier,
+  INSERT CHECK (EXISTS (SELECT 1 FROM shipments WHERE id = NEW.shipment_id)),
+  UPDATE COLUMNS (driver, phone),
+  ALTER BY QUORUM
+) */;

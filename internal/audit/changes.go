@@ -36,7 +36,9 @@ func (prover *Prover) ProveChanges(ctx context.Context, query Query) (*claim.Cha
 		if builder.recordError(changes.loadTimeline(name, start.FromHeight)) {
 			return nil
 		}
-		return changes.proveChanges(start)
+		document := changes.proveChanges(start)
+		document.Erasures = proveErasures(builder, prover.getTrust(), document)
+		return document
 	})
 	if err == nil && query.Disclose {
 		document.Disclosures, err = listDisclosures(ctx, prover, document)

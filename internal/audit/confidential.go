@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/internal/txn/keyring"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
@@ -93,12 +94,16 @@ func (exporter *exporter) writeDisclosures(version proof.Version) error {
 	})
 }
 
-// OpenRow replaces the sealed values of a decoded row that this party can read, if grant has httpapi.ScopeDisclose.
+// OpenRow replaces the sealed values of a decoded row that this party can read, if grant has httpapi.ScopeDisclose. It marks the erased ones.
 func (prover *Prover) OpenRow(ctx context.Context, grant httpapi.Grant, schema *table.Schema, values []table.Value) error {
-	if !grant.HasScope(httpapi.ScopeDisclose) {
-		return nil
-	}
 	return schema.VisitCells(values, func(rule *table.ConfidentialRule, cell *table.Cell) error {
+		err := prover.source.Keyring.AwaitErasures(ctx, cell)
+		if _, isErased := prover.source.Keyring.Erasures().FindErasure(payload.NewCellReference(&cell.PayloadReference)); isErased {
+			schema.MarkErased(values, rule)
+			return nil
+		} else if err != nil || !grant.HasScope(httpapi.ScopeDisclose) {
+			return ignoreUnreadable(err)
+		}
 		opened, err := prover.source.Keyring.Open(ctx, cell)
 		if row := slices.Clone(values); err == nil && confidential.DecodePlaintext(row, schema, rule, cell.LastColumn, opened.Plaintext) == nil {
 			copy(values, row)

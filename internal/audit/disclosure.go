@@ -69,7 +69,7 @@ func (checker *disclosureChecker) checkRangeProof(ctx context.Context, schema *t
 
 // checkTable calls hasLostValue if the table had a name outside the grant before its first covered one.
 func (checker *disclosureChecker) checkTable(id table.ID, hasLostValue func(tableCoverage) (bool, error)) error {
-	if len(checker.grant.Tables) == 0 || id == catalog.TablesID {
+	if len(checker.grant.Tables) == 0 || id == catalog.TablesID || id == catalog.ErasureRequestsID {
 		return nil
 	}
 	coverage, isLoaded := checker.coverages[id]

@@ -16,7 +16,13 @@ var errNoKeyIndexAnchor = fmt.Errorf("%w: this verifier's key index has no count
 
 // ProveRows proves a row, its absence, or all rows of a key range.
 func (prover *Prover) ProveRows(ctx context.Context, query Query) (*claim.RowsDocument, error) {
-	document, err := buildDocument(ctx, prover, &query, (*builder).proveRows)
+	document, err := buildDocument(ctx, prover, &query, func(builder *builder) *claim.RowsDocument {
+		document := builder.proveRows()
+		if document != nil {
+			document.Erasures = proveErasures(builder, prover.getTrust(), document)
+		}
+		return document
+	})
 	if err == nil && query.Disclose {
 		document.Disclosures, err = listDisclosures(ctx, prover, document)
 	}

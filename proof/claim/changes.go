@@ -29,8 +29,9 @@ type ChangesDocument struct {
 	// Tables has an element for each table of the timeline that can have Key.
 	Tables []TableChanges `json:"tables,omitempty"`
 	// Batches holds exactly the headers and transactions of the versions and definitions within the heights.
-	Batches     []BatchProof `json:"batches,omitempty"`
-	Disclosures []Disclosure `json:"disclosures,omitempty"`
+	Batches     []BatchProof  `json:"batches,omitempty"`
+	Disclosures []Disclosure  `json:"disclosures,omitempty"`
+	Erasures    *ErasureProof `json:"erasures,omitempty"`
 }
 
 // TableChanges proves the versions in one history.TableSpan.
@@ -107,6 +108,9 @@ func (document *ChangesDocument) VerifyForBundle(trust *proof.Trust, isForBundle
 		return nil, err
 	}
 	if verified.Payloads, err = verifyDisclosures(trust.NetworkID(), document.Disclosures, verified.VisitRows); err != nil {
+		return nil, err
+	}
+	if verified.Payloads.ErasureRequests, err = document.Erasures.verify(anchor, &document.State, verified.VisitRows); err != nil {
 		return nil, err
 	}
 	for index := range verified.Changes {

@@ -48,10 +48,12 @@ func (disclosure *Disclosure) decrypt(networkID proof.Hash, cell *table.Cell) ([
 // PayloadStatus says what a document shows of a payload.
 type PayloadStatus uint8
 
-// The values of a payload stay sealed unless it is PayloadDisclosed.
+// The values of a payload stay sealed unless it is one of the two that are disclosed.
 const (
 	PayloadUndisclosed PayloadStatus = iota
 	PayloadDisclosed
+	// PayloadDisclosedWithDropped also has the values of dropped columns, which no report shows.
+	PayloadDisclosedWithDropped
 	// PayloadInvalid is proof that the payload's author attached no valid values.
 	PayloadInvalid
 )
@@ -65,7 +67,9 @@ func openRule(values []table.Value, schema *table.Schema, rule *table.Confidenti
 	if confidential.DecodePlaintext(opened, schema, rule, cell.LastColumn, plaintext) != nil {
 		return PayloadInvalid
 	}
-	copy(values, opened)
+	if copy(values, opened); confidential.HasDroppedColumn(rule, plaintext) {
+		return PayloadDisclosedWithDropped
+	}
 	return PayloadDisclosed
 }
 
@@ -76,11 +80,12 @@ type Payloads struct {
 	unused     map[table.PayloadID]*Disclosure
 	plaintexts map[table.PayloadID][]byte
 	// Statuses has an element for each payload.
-	Statuses map[table.PayloadID]PayloadStatus
+	Statuses        map[table.PayloadID]PayloadStatus
+	ErasureRequests []ErasureRequest
 }
 
 func newPayloads(networkID proof.Hash, disclosures []Disclosure) (*Payloads, error) {
-	payloads := &Payloads{networkID, map[table.PayloadID]*Disclosure{}, map[table.PayloadID][]byte{}, map[table.PayloadID]PayloadStatus{}}
+	payloads := &Payloads{networkID, map[table.PayloadID]*Disclosure{}, map[table.PayloadID][]byte{}, map[table.PayloadID]PayloadStatus{}, nil}
 	for index := range disclosures {
 		if index > 0 && CompareDisclosures(disclosures[index-1], disclosures[index]) >= 0 {
 			return nil, proof.NewInvalidError("disclosures[%d] is repeated or out of ascending order", index)
@@ -147,7 +152,7 @@ func (verified *VerifiedChanges) VisitRows(visit func(*table.Schema, []table.Val
 	return nil
 }
 
-func verifyDisclosures(networkID proof.Hash, disclosures []Disclosure, visitRows func(func(*table.Schema, []table.Value) error) error) (*Payloads, error) {
+func verifyDisclosures(networkID proof.Hash, disclosures []Disclosure, visitRows rowVisitFunc) (*Payloads, error) {
 	payloads, err := newPayloads(networkID, disclosures)
 	if err == nil {
 		err = visitRows(payloads.OpenRow)

@@ -92,6 +92,7 @@ type RowsDocument struct {
 	// LaterRows takes the place of Rows for each candidate key that had no version yet, with its first one.
 	LaterRows   []VersionProof `json:"later_rows,omitempty"`
 	Disclosures []Disclosure   `json:"disclosures,omitempty"`
+	Erasures    *ErasureProof  `json:"erasures,omitempty"`
 }
 
 // Row is a verified version of a row.
@@ -138,6 +139,9 @@ func (document *RowsDocument) Verify(trust *proof.Trust) (*VerifiedRows, error) 
 	}
 	verified := &VerifiedRows{VerifiedSubject: subject, Range: document.Range, Rows: rows}
 	if verified.Payloads, err = verifyDisclosures(trust.NetworkID(), document.Disclosures, verified.VisitRows); err != nil {
+		return nil, err
+	}
+	if verified.Payloads.ErasureRequests, err = document.Erasures.verify(subject.VerifiedAnchor, &document.State, verified.VisitRows); err != nil {
 		return nil, err
 	}
 	return verified, nil

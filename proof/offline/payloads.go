@@ -3,6 +3,7 @@ package offline
 import (
 	"fmt"
 
+	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -13,12 +14,17 @@ type PayloadCounts struct {
 	Undisclosed uint64 `json:"undisclosed"`
 	// Invalid counts the disclosed payloads in which the writer put no valid values.
 	Invalid uint64 `json:"invalid"`
+	// WithDroppedColumns counts the disclosed payloads that also hold values of dropped columns.
+	WithDroppedColumns uint64 `json:"with_dropped_columns,omitempty"`
 }
 
 // addPayloads merges the payloads of one proof into those of the report.
 func (report *Report) addPayloads(payloads *claim.Payloads) {
 	if report.payloadStatuses == nil {
-		report.payloadStatuses = map[table.PayloadID]claim.PayloadStatus{}
+		report.payloadStatuses, report.erasureRequests = map[table.PayloadID]claim.PayloadStatus{}, map[proof.VersionIndex]claim.ErasureRequest{}
+	}
+	for _, request := range payloads.ErasureRequests {
+		report.erasureRequests[request.Index] = request
 	}
 	for id, status := range payloads.Statuses {
 		report.payloadStatuses[id] = max(report.payloadStatuses[id], status)
@@ -30,10 +36,15 @@ func (report *Report) describePayloads(counts claim.PayloadCounts) (sentences []
 	for _, status := range report.payloadStatuses {
 		counts[status]++
 	}
-	report.Payloads = PayloadCounts{counts[claim.PayloadDisclosed], counts[claim.PayloadUndisclosed], counts[claim.PayloadInvalid]}
+	droppedCount := counts[claim.PayloadDisclosedWithDropped]
+	report.Payloads = PayloadCounts{counts[claim.PayloadDisclosed] + droppedCount, counts[claim.PayloadUndisclosed], counts[claim.PayloadInvalid], droppedCount}
 	if count := report.Payloads.Disclosed; count > 0 {
 		sentences = append(sentences, fmt.Sprintf(
 			"DISCLOSED: this opens %s of confidential columns, so anyone who has it can read them. They are exactly what their writers encrypted.", formatCount(count, "payload")))
+	}
+	if droppedCount > 0 {
+		sentences = append(sentences, fmt.Sprintf(
+			"DISCLOSED: anyone who has this can also read the values of dropped columns in %s, although they are not shown.", formatCount(droppedCount, "payload")))
 	}
 	if count := report.Payloads.Undisclosed; count > 0 {
 		sentences = append(sentences, fmt.Sprintf(
@@ -43,6 +54,7 @@ func (report *Report) describePayloads(counts claim.PayloadCounts) (sentences []
 		sentences = append(sentences, fmt.Sprintf(
 			"INVALID: this proves that %s had no valid values. Such a payload is shown as <confidential POSITION.INDEX>, and the transaction at POSITION wrote it.", formatCount(count, "payload")))
 	}
+	sentences = append(sentences, report.describeErasures()...)
 	report.Summary = append(report.Summary, sentences...)
 	return sentences
 }

@@ -52,9 +52,10 @@ type Report struct {
 	// RowCount is set for proofs of rows and for exports.
 	RowCount *uint64 `json:"row_count,omitempty"`
 	// ImportedRowCount counts those of them that stem from an import. ImportedRows has their indexes in Rows.
-	ImportedRowCount uint64        `json:"imported_row_count,omitempty"`
-	ImportedRows     []int         `json:"imported_rows,omitempty"`
-	Payloads         PayloadCounts `json:"payloads,omitzero"`
+	ImportedRowCount uint64           `json:"imported_row_count,omitempty"`
+	ImportedRows     []int            `json:"imported_rows,omitempty"`
+	Payloads         PayloadCounts    `json:"payloads,omitzero"`
+	ErasureRequests  []ErasureRequest `json:"erasure_requests,omitempty"`
 
 	// These are set for the export of a database, ChangesTo and ChangeCount only if it has changes.
 	Database       string          `json:"database,omitempty"`
@@ -69,6 +70,7 @@ type Report struct {
 
 	// creator is the origin of the table's creation, if Summary names it.
 	creator         Origin
+	erasureRequests map[proof.VersionIndex]claim.ErasureRequest
 	payloadStatuses map[table.PayloadID]claim.PayloadStatus
 }
 

@@ -63,8 +63,18 @@ func DecodeCell(value Value) (cell Cell, err error) {
 const SealedTextPrefix = "<confidential "
 
 func (value Value) appendSealedText(buffer []byte) []byte {
-	reader := canon.NewReader(value.Bytes())
-	return fmt.Appendf(buffer, SealedTextPrefix+"%d.%d>", reader.ReadUvarint(), reader.ReadUvarint())
+	reader, prefix := canon.NewReader(value.Bytes()), SealedTextPrefix
+	if value.scale != 0 {
+		prefix = "<erased "
+	}
+	return fmt.Appendf(buffer, "%s%d.%d>", prefix, reader.ReadUvarint(), reader.ReadUvarint())
+}
+
+// MarkErased changes the text of the sealed values of rule in a decoded row.
+func (schema *Schema) MarkErased(values []Value, rule *ConfidentialRule) {
+	for _, id := range rule.Columns {
+		values[schema.GetOrdinal(id)].scale = 1
+	}
 }
 
 // IsSealed reports whether the value stands for that of a confidential column. Its Bytes are the row's Cell.

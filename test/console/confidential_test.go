@@ -3,6 +3,7 @@ package console_test
 import (
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,4 +40,17 @@ func TestOnlyADisclosingTokenSeesAndDisclosesConfidentialValues(t *testing.T) {
 	page.runActions(chromedp.Click(chromedp.CSS("[name=disclose]")))
 	network.requireVerified(page.downloadFile("Download bundle", "dispute-trade-bids-1-*.html"), "DISCLOSED", "changed price from 4150.25 to 4025.75")
 	page.requireNoMarkup()
+}
+
+func TestTimelineMarksErasedValues(t *testing.T) {
+	network := startNetwork(t)
+	network.executeSQL("party1", "CREATE TABLE drivers (id INT PRIMARY KEY, phone VARCHAR(20)) POLICY (SELECT (phone) BY ALL ERASE BY ('party1'))",
+		"INSERT INTO drivers VALUES (1, '555-0101')", "UPDATE drivers SET phone = '555-0202'", "ERASE HISTORY (phone) FROM drivers WHERE id = 1")
+	for _, scope := range []httpapi.Scope{httpapi.ScopeAudit, httpapi.ScopeDisclose} {
+		token := network.issueToken(string(scope), time.Hour, scope)
+		timeline := network.requireStatus(http.StatusOK, token, "timeline?table=trade.drivers&key="+findMember(t, network.requireStatus(http.StatusOK, token, "rows?table=trade.drivers"), "key"))
+		require.Contains(t, timeline, "erased ")
+		require.NotContains(t, timeline, "555-0101")
+		require.Equal(t, scope == httpapi.ScopeDisclose, strings.Contains(timeline, "555-0202"))
+	}
 }

@@ -27,7 +27,7 @@ func TestDemoSettlesDisputeAndProvesFork(t *testing.T) {
 	for _, expected := range []string{
 		"birch cost 41.50", "party2 set it to 48.00", "exactly 2 offers", "41.50 from party2", "43.00 from party3",
 		"39.00      refused by the table's rules", "5,000,000           refused by the table's rules", "have had 0 changes", "refused: it is confidential",
-		"Rejected: ", "all 6 nodes", "Refused: Error 1290", "writes have resumed",
+		"Rejected: ", "all 6 nodes", "Refused: Error 1290", "writes have resumed", "refused: they are erased", "Proven: party2 requested the erasure",
 	} {
 		require.Contains(t, string(output), expected)
 	}
@@ -39,7 +39,7 @@ func TestDemoSettlesDisputeAndProvesFork(t *testing.T) {
 
 	for fileName, expected := range map[string]string{
 		"receipt.json": "committed", "price.json": "41.50", "price-changes.json": "48.00",
-		"offers.json": "exactly 2 rows", "offer-changes.json": "no change", "evidence.json": "authentic evidence of misbehavior",
+		"offers.json": "exactly 2 rows", "offer-changes.json": "no change", "delivery.json": "ERASURE: ", "evidence.json": "authentic evidence of misbehavior",
 	} {
 		result := clustertest.RunCommand(t, "vinterdb-audit",
 			"--genesis", filepath.Join(outputDirectory, "genesis.json"), "verify", filepath.Join(outputDirectory, fileName))

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -17,6 +18,8 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/dev/dishonest"
+	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
@@ -177,6 +180,35 @@ func TestNoPayloadIsDeletedBeforeAQuorumHasCountersigned(t *testing.T) {
 		require.True(s.t, hasPart(s.readAllFiles(s.GetDisk(replica), payloadDirectory), contents[0]))
 		s.Network.StartAll()
 		s.requireErased(contents[:1], contents[1])
+	})
+}
+
+func TestFalseReportsAndTombstonesDeleteNothing(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		const replica, liar = "party1-replica1", "party3-verifier"
+		s.createDeliveries("BY ALL")
+		contents := s.readCiphertexts(replica)
+		var references []payload.Reference
+		s.restartNodes([]string{replica, liar}, func(name string) {
+			s.editPayloads(name, func(store *payload.Store) error {
+				_, records, err := store.ReadSpan(s.t.Context(), 1)
+				references = []payload.Reference{records[0].Payloads[0].Reference}
+				return errors.Join(err, store.WriteTombstones(s.t.Context(), references))
+			})
+		})
+		require.False(s.t, hasPart(s.readAllFiles(s.GetDisk(replica), payloadDirectory), contents[0]))
+		s.synchronizeNodes(s.listRunningPartyNodes())
+		endpoint := s.getMachine(liar).getProcess().endpoint.Load()
+		for _, logNode := range slices.Repeat(endpoint.Membership().LogNodes, 3) {
+			require.NoError(s.t, dishonest.ReportFalseErasures(s.t.Context(), endpoint, logNode, references))
+			require.True(s.t, hasPart(s.readAllFiles(s.GetDisk(logNode.Name), payloadDirectory), contents[0]))
+		}
+		s.requireReadableCount(replica, 0, 1)
+		for _, name := range []string{replica, liar} {
+			s.waitForMetric(name, "vinterdb_payload_repairs_total", func(count float64) bool { return count == 1 })
+			require.True(s.t, hasPart(s.readAllFiles(s.GetDisk(name), payloadDirectory), contents[0]))
+			require.Equal(s.t, alarmstore.KindCorruptLedger, s.getStatus(name).Alarms[0].Kind)
+		}
 	})
 }
 

@@ -14,7 +14,7 @@ import (
 
 func TestWithheldPayloadIsFlaggedAndNotCountersigned(t *testing.T) {
 	for name, fault := range map[string]dishonest.PayloadFault{
-		"missing": dishonest.PayloadsMissing, "damaged": dishonest.PayloadsDamaged, "swapped": dishonest.PayloadsSwapped,
+		"missing": dishonest.PayloadsMissing, "damaged": dishonest.PayloadsDamaged, "swapped": dishonest.PayloadsSwapped, "erased": dishonest.PayloadsErased,
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, cluster.Options{})

@@ -67,6 +67,61 @@ func TestVerifiersAgreeOnDisclosures(t *testing.T) {
 	}
 }
 
+func TestVerifiersAgreeOnErasuresAndDroppedColumns(t *testing.T) {
+	verifier := audittest.New(t, audittest.Options{})
+	pastHeight := verifier.RecordBids()
+	verifier.EraseBid(1)
+	verifier.DropBidTerms()
+	prover, genesisPath := audit.NewProver(verifier.Source), writeJSONFile(t, verifier.Genesis)
+	defer prover.Close()
+	query := audit.Query{Table: audittest.BidsTable, Key: []string{"1"}, Disclose: true, Grant: httpapi.Grant{Scopes: []httpapi.Scope{httpapi.ScopeDisclose}}}
+	prove := func(key string, height proof.Height) *claim.RowsDocument {
+		query := query
+		query.Key, query.Height = []string{key}, height
+		document, err := prover.ProveRows(t.Context(), query)
+		require.NoError(t, err)
+		return document
+	}
+	runGoVerifier := func(path string, flags ...string) clustertest.CommandResult {
+		return clustertest.RunCommand(t, "vinterdb-verify", append(flags, "--genesis", genesisPath, path)...)
+	}
+	for height, expected := range map[proof.Height]string{pastHeight: "party3 requested to erase the past values of price, terms in the row with (id) = (1)", 0: "values of dropped columns in 1 payload"} {
+		path := writeJSONFile(t, prove("1", height))
+		require.Contains(t, strings.Join(strings.Fields(runGoVerifier(path).Stdout), " "), expected)
+		actual := parseReport(t, runJavaScriptVerifier(t, genesisPath, path))
+		require.Equal(t, height == pastHeight, actual["erasure_requests"] != nil)
+		requireEqualReports(t, parseReport(t, runGoVerifier(path, "--json")), actual)
+	}
+	query.FromHeight = 1
+	changes, err := prover.ProveChanges(t.Context(), query)
+	require.NoError(t, err)
+	require.Len(t, changes.Disclosures, 1, "only the current value is left")
+	require.Contains(t, runGoVerifier(writeJSONFile(t, changes)).Stdout, "ERASURE: ")
+	query.FromHeight = 0
+
+	for expected, edit := range map[string]func(*claim.RowsDocument){
+		"table=34":      func(document *claim.RowsDocument) { document.Erasures.Requests[0].Encoded[1] ^= 1 },
+		"another batch": func(document *claim.RowsDocument) { document.Erasures.Requests[0].Batch = document.Batch },
+		"no request":    func(document *claim.RowsDocument) { document.Erasures.Requests = []claim.ErasureRequestProof{} },
+		"out of order": func(document *claim.RowsDocument) {
+			document.Erasures.Requests = append(document.Erasures.Requests, document.Erasures.Requests...)
+		},
+		"belongs to no row": func(document *claim.RowsDocument) {
+			erasures := document.Erasures
+			*document = *prove("2", 0)
+			document.Erasures = erasures
+		},
+	} {
+		document := prove("1", pastHeight)
+		edit(document)
+		path := writeJSONFile(t, document)
+		for _, result := range []clustertest.CommandResult{runJavaScriptVerifier(t, genesisPath, path), runGoVerifier(path)} {
+			require.Equal(t, cli.ExitCheckFailed, result.ExitCode)
+			require.Contains(t, result.Stderr, expected)
+		}
+	}
+}
+
 // validationScript prints, for each value and column, 1 if the value fits.
 const validationScript = `
 import { readFileSync } from 'node:fs';

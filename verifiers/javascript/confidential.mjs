@@ -56,7 +56,9 @@ export function decodePlaintext(plaintext, columns, lastColumn) {
   }
   const hasValidValue = (column) => (entries.has(column.id) ? fitsColumn(entries.get(column.id), column) : column.isNullable || column.fillValue !== null);
   const isValid = reader.remaining.every((byte) => byte === 0) && columns.every(hasValidValue);
-  return isValid ? new Map(columns.map(({ id, fillValue }) => [id, entries.has(id) ? entries.get(id).payload : fillValue])) : undefined;
+  if (!isValid) return undefined;
+  const values = new Map(columns.map(({ id, fillValue }) => [id, entries.has(id) ? entries.get(id).payload : fillValue]));
+  return Object.assign(values, { hasDroppedColumn: [...entries.keys()].some((id) => !values.has(id)) });
 }
 
 /** Returns the payloads of `columns` by column ID, or undefined if the writer attached no valid values. */
@@ -88,6 +90,7 @@ export function openRows(networkId, schema, rows, disclosures) {
       }
       if (disclosure) counts[opened ? 'disclosed' : 'invalid']++;
       else counts.undisclosed++;
+      if (opened?.hasDroppedColumn) counts.with_dropped_columns = (counts.with_dropped_columns ?? 0) + 1;
     }
     return sealedTexts;
   });

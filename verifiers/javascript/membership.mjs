@@ -23,6 +23,7 @@ export class Membership {
   #signingIds; // By epoch minus 1.
   #limits;
   #parties = new Map(); // Party ID to { adminKey, sequence }.
+  partyNames = new Map(); // By party ID, also of removed parties.
   #nodes = new Map(); // Node ID to Node.
   #usedNodeIds = new Set();
 
@@ -158,6 +159,7 @@ export class Membership {
     checkName(party.name);
     check(party.id > this.#lastPartyId, `party ID ${party.id} does not exceed ${this.#lastPartyId}`);
     this.#lastPartyId = party.id;
+    this.partyNames.set(party.id, party.name);
     this.#parties.set(party.id, { adminKey: party.admin_key, sequence: 0n });
     this.#replaceNodes(party.id, party.nodes);
   }

@@ -10,6 +10,7 @@ import { decodeFields, decodeSchema, formatRow, isImportedRow, listReportedColum
 import { formatLedgerTime } from './values.mjs';
 
 const CATALOG_TABLE_ID = 1n;
+const ERASURE_REQUESTS_TABLE_ID = 34n;
 const SCHEMA_COLUMN_ID = 2n;
 const BITS_PER_LEAF = 2048n;
 const TOMBSTONE_FLAG = 1;
@@ -113,6 +114,31 @@ function verifyKeys({ height, statement, range, key_index: keyIndex, later_rows:
   return [...remaining];
 }
 
+/** Verifies the member `erasures` of a document whose rows have `keys`, and returns the requests. */
+function verifyErasures(trust, logTree, { statement, state, erasures: { table, requests = [] } }, schema, keys) {
+  check(requests.length > 0, 'the member "erasures" has no request');
+  const summary = verifyTableLookup(state, ERASURE_REQUESTS_TABLE_ID, table);
+  const { partyNames } = trust.resolveKeys(statement);
+  return requests.map((request, offset) => {
+    const { height, position, row } = verifyVersion(summary, request);
+    verifyHeader(logTree, request.batch.header, request.batch.log_path);
+    const [idPosition, idIndex, key, partyId] = decodeFields(row).values();
+    const rule = schema.confidentialRules.find((candidate) => candidate.idPosition === idPosition && candidate.idIndex === idIndex);
+    check(
+      rule && keys.includes(key.toString('hex')) && request.batch.header.height === height && (offset === 0 || requests[offset - 1].index < request.index),
+      `the erasure request index=${request.index} is out of order, has another batch, or belongs to no row of the document`,
+    );
+    return {
+      party: partyNames.get(partyId) ?? `party ID ${partyId}`,
+      position,
+      height,
+      time: formatLedgerTime(request.batch.header.timestamp),
+      columns: rule.columnIds.map((id) => schema.columns.find((column) => column.id === id).name),
+      encoded_key: key.toString('hex'),
+    };
+  });
+}
+
 /** Verifies a document of type `rows` for a key or range of the primary index, and returns what it proves. */
 export function verifyRowProof(trust, document) {
   RowsDocument.validate(document, '$');
@@ -154,6 +180,7 @@ export function verifyRowProof(trust, document) {
     row_count: encodedRows.length,
     ...(importedRows.length > 0 && { imported_row_count: importedRows.length, imported_rows: importedRows }),
     ...(payloadCounts && { payloads: payloadCounts }),
+    ...(document.erasures && { erasure_requests: verifyErasures(trust, logTree, document, schema, versions.filter(({ row }) => row).map(({ key }) => key)) }),
   };
 }
 

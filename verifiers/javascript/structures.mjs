@@ -151,4 +151,7 @@ export const RowsDocument = defineStructure({
   rows: defineOptionalList(RowProof),
   later_rows: defineOptionalList(VersionProof),
   disclosures: defineOptionalList(defineStructure({ position: uvarint, index: uvarint, payload_key: bytes, payload: bytes })),
+  erasures: defineOptional(defineStructure({
+    table: TableLookup, requests: defineOptionalList(defineStructure({ index: uvarint, encoded: bytes, path, batch: HeaderProof })),
+  })),
 });

@@ -67,9 +67,9 @@ function skipForeignKey(reader) {
 }
 
 function readConfidentialRule(reader) {
-  const [, , cellColumnId, columnIds, , , , hasErasers] = readValues(reader, 'uuuUbUUb');
+  const [idPosition, idIndex, cellColumnId, columnIds, , , , hasErasers] = readValues(reader, 'uuuUbUUb');
   if (hasErasers) readValues(reader, 'UU');
-  return { cellColumnId, columnIds };
+  return { idPosition, idIndex, cellColumnId, columnIds };
 }
 
 /** Reads a schema from its indexes on. Only its confidential rules affect the content of a row. */

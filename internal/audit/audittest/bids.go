@@ -1,10 +1,12 @@
 package audittest
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/internal/txn/keyring/keyringtest"
@@ -55,6 +57,28 @@ func (verifier *Verifier) RecordBids() (rewrapHeight proof.Height) {
 	writeBid(3, 4, "party3", "party2", table.NewInt(1), "invalid")
 	verifier.Countersign()
 	return rewrapHeight
+}
+
+// EraseBid has party3, the eraser, request the erasure of the past values of a bid, and countersigns that.
+func (verifier *Verifier) EraseBid(id int64) {
+	schema := verifier.Store.Snapshot().Catalog().FindSchema("trade", "bids")
+	request := txbody.RequestErasure{Rule: schema.Policy.ConfidentialRules[0].ID, Key: replaytest.EncodeKey(schema, table.PrimaryIndex, table.NewInt(id))}
+	verifier.RequireCommitted(verifier.Commit(3, &txbody.Body{Commands: []txbody.Command{request}}))
+	verifier.Countersign()
+}
+
+// DropBidTerms drops the column terms, and countersigns that.
+func (verifier *Verifier) DropBidTerms() {
+	schema := verifier.Store.Snapshot().Catalog().FindSchema("trade", "bids").Clone()
+	rule := &schema.Policy.ConfidentialRules[0]
+	schema.Columns = slices.DeleteFunc(schema.Columns, func(column table.Column) bool { return column.ID == rule.GetLastColumn() })
+	rule.Columns = rule.Columns[:1]
+	require.NoError(verifier.t, schema.Finalize())
+	for party := proof.PartyID(1); party <= 2; party++ {
+		body := &txbody.Body{SnapshotHeight: verifier.Store.Height(), Commands: []txbody.Command{txbody.AlterTable{Schema: schema}}}
+		verifier.RequireCommitted(verifier.Commit(party, body))
+	}
+	verifier.Countersign()
 }
 
 func newBidsSchema() *table.Schema {

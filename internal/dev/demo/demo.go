@@ -73,7 +73,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer func() { err = errors.Join(err, scenario.killNodes(), scenario.network.Close()) }()
 
 	for _, runStep := range []func(context.Context) error{
-		scenario.startNetwork, scenario.recordTrade, scenario.requestProofs, scenario.verifyProofsOffline, scenario.forkLog,
+		scenario.startNetwork, scenario.recordTrade, scenario.eraseDriver, scenario.requestProofs, scenario.verifyProofsOffline, scenario.forkLog,
 		scenario.recoverFromFork,
 	} {
 		if err := runStep(ctx); err != nil {

@@ -44,6 +44,7 @@ func (scenario *scenario) requestProofs(ctx context.Context) error {
 		{priceChangesFileName, client.FetchChanges, audit.Query{Table: "trade.prices", Key: []string{"7"}, FromHeight: nextHeight}},
 		{offersFileName, client.FetchRows, audit.Query{Table: "trade.offers", Index: "by_ask", Key: []string{"4711"}, Time: contractTime, Disclose: true}},
 		{offerChangesFileName, client.FetchChanges, audit.Query{Table: "trade.offers", FromHeight: nextHeight}},
+		{deliveryFileName, client.FetchChanges, audit.Query{Table: "trade.deliveries", Key: []string{"1"}, FromHeight: nextHeight}},
 	} {
 		answer, err := request.fetch(ctx, request.query)
 		if err == nil {
@@ -64,7 +65,7 @@ func (scenario *scenario) verifyProofsOffline(ctx context.Context) error {
 	}
 	scenario.printText("Every node is now stopped. The arbitrator has only the proofs and the genesis file, which lists the members' public keys.")
 	reports := map[string]*offline.Report{}
-	for _, fileName := range []string{priceFileName, priceChangesFileName, offersFileName, offerChangesFileName} {
+	for _, fileName := range []string{priceFileName, priceChangesFileName, offersFileName, offerChangesFileName, deliveryFileName} {
 		report, err := scenario.verifyFile(ctx, fileName)
 		if err != nil {
 			return err
@@ -85,6 +86,7 @@ func (scenario *scenario) verifyProofsOffline(ctx context.Context) error {
 		scenario.printText("    %s from %s", *row["unit_price"], *row["party"])
 	}
 	scenario.printText("  Proven: the offers have had %d changes since.", len(reports[offerChangesFileName].Changes))
+	scenario.printErasures(reports[deliveryFileName])
 	return scenario.verifyEditedProof()
 }
 

@@ -25,6 +25,8 @@ const (
 	PayloadsDamaged
 	// PayloadsSwapped answers with the content of another payload of the same length, if there is one.
 	PayloadsSwapped
+	// PayloadsErased answers each request with a tombstone.
+	PayloadsErased
 )
 
 // payloadSet keeps every content for all branches, in which one can have different positions. The zero value is empty.
@@ -79,6 +81,8 @@ func (set *payloadSet) readPayloads(references []payload.Reference) (payloads []
 		slot := payload.Payload{Reference: reference, State: payload.StateMissing, Content: set.findContent(reference)}
 		if slot.Content != nil {
 			slot.State = payload.StatePresent
+		} else if PayloadFault(set.fault.Load()) == PayloadsErased {
+			slot.State = payload.StateErased
 		}
 		payloads = append(payloads, slot)
 	}

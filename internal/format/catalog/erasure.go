@@ -26,6 +26,14 @@ func (request ErasureRequest) EncodeRow() Row {
 		newNumber(request.Party), newNumber(request.Position))
 }
 
+// EncodeKeyPrefix returns the start of the keys of all parties' requests for the rule and key.
+func (request ErasureRequest) EncodeKeyPrefix() (prefix []byte) {
+	for ordinal, value := range []table.Value{newNumber(request.Rule.Position), newNumber(request.Rule.Index), table.NewBytes(request.Key)} {
+		prefix = ErasureRequests.Columns[ordinal].Type.AppendKeyValue(prefix, value)
+	}
+	return prefix
+}
+
 // DecodeErasureRequest is the inverse of ErasureRequest.EncodeRow. The result aliases data.
 func DecodeErasureRequest(data []byte) (ErasureRequest, error) {
 	values, err := decodeRow(ErasureRequests, data)

@@ -93,6 +93,9 @@ export function createValue(text) {
   if (/^<confidential \d+\.\d+>$/.test(text)) {
     return createBadge("info", text, "This party or token cannot read the value. The numbers identify its encrypted payload.");
   }
+  if (/^<erased \d+\.\d+>$/.test(text)) {
+    return createBadge("info", text, "The value was erased. A proof of this row shows who requested that.");
+  }
   return text === null ? createElement("i", { class: "muted" }, "NULL") : createElement("bdi", { class: "value" }, text);
 }
 
