@@ -32,3 +32,19 @@ One replica node and a verifier with `max_local_mib = 512` on a `file://` archiv
 
 In the second run a row took about 2.4 µs of CPU time at the replica node: 1.2 to fetch and verify its frame, 0.55 in replay's serial stage, 0.3 in the commit and 0.4 in the sync point. So a shared step now has 4,096 rows, which delay their batch by about 2 ms.
 The VM's load average rose to 47 from other work during that run, so its latencies say nothing.
+
+## Full scans
+
+The order of a result may depend only on the query and the replicated state, so a node cannot choose version order just because its rows are cold.
+
+| Option | Result |
+|---|---|
+| Key order, with large windows of entries sorted by version | Not built. It helps only while a window exceeds a 140th of the table |
+| Version order and then a sort by key | Not built. It would write the whole table to a disk that is far smaller |
+| Version order for every full scan whose order is free | Not chosen. Programs and tests written for MySQL expect small tables in key order |
+| Version order from 262,144 rows on | Chosen. A smaller table of short rows stays local, or fits the frame cache |
+
+[An earlier entry](scans.md) rejected ranges of the version log because the live bitmap describes only the newest height. The versions after the snapshot supply the difference: each names the version that it superseded.
+A writer now publishes its version count before it clears a bit, so a scan that reads a word and then that count misses nothing. Copying the bitmap at the start would have taken 110 MB for 875 million rows, and a lock against commits.
+
+Tombstones are live versions, and only their records say so. With at most 32 versions per row they cost at most what key order would, a frame per row.

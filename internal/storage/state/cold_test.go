@@ -496,3 +496,29 @@ func TestTableWithFewLargeVersionsIsEvicted(t *testing.T) {
 	}
 	bugtest.ExpectFailure(t, "journal/bugs/last-versions-cannot-leave.md", violation)
 }
+
+func TestVersionScanReadsWholeObjects(t *testing.T) {
+	t.Parallel()
+	const rowCount = 40_000
+	shared := newBucket(t)
+	store := shared.openSealedStore(vfs.NewMem())
+	schema := createTable(t, store.Store)
+	writes := listInserts(schema, rowCount)
+	rand.New(rand.NewPCG(1, 1)).Shuffle(rowCount, func(left, right int) { writes[left], writes[right] = writes[right], writes[left] })
+	commitBeforeWindow(t, []*state.Store{store.Store}, schema, writes)
+	store.evictAll()
+	scan, visitedCount := store.Snapshot().NewVersionScan(t.Context(), schema.ID, nil), 0
+	visitRow := func(key, _ []byte) error {
+		require.Equal(t, writes[visitedCount].Key, key)
+		visitedCount++
+		return nil
+	}
+	shared.readCount.Store(0)
+	require.NoError(t, scan.VisitRows(0, rowCount, 1, visitRow))
+	require.Equal(t, rowCount, visitedCount)
+	require.Less(t, shared.readCount.Load(), int64(rowCount/200))
+
+	store.options.Archive.ClearCache()
+	shared.failsReads.Store(true)
+	require.ErrorIs(t, scan.VisitRows(0, rowCount, 1, visitRow), archive.ErrUnavailable)
+}

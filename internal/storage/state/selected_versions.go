@@ -21,14 +21,24 @@ type selectedVersions struct {
 	table                   *tableStore
 	getWord                 wordSource
 	next, end, preloadedEnd uint64
+	// word is what remains of the last word, from next on.
+	word uint64
 }
 
 // findNext returns false at the end and after an error.
 func (selected *selectedVersions) findNext() (index uint64, found bool, err error) {
-	if index, err = selected.getWord.findSelected(selected.next, selected.end); err != nil || index >= selected.end {
-		return 0, false, err
+	for selected.word == 0 && selected.next < selected.end {
+		if selected.word, err = selected.getWord(selected.next / 64); err != nil {
+			return 0, false, err
+		} else if selected.word >>= selected.next % 64; selected.word == 0 {
+			selected.next += 64 - selected.next%64
+		}
 	}
-	if selected.next = index + 1; index >= selected.preloadedEnd {
+	skippedCount := bits.TrailingZeros64(selected.word)
+	if index = selected.next + uint64(skippedCount); index >= selected.end {
+		return 0, false, nil
+	}
+	if selected.next, selected.word = index+1, selected.word>>(skippedCount+1); index >= selected.preloadedEnd {
 		selected.preload(index)
 	}
 	return index, true, nil

@@ -91,6 +91,8 @@ type tableStore struct {
 	// offload is guarded by Store.offloader.mutex.
 	offload  tableOffload
 	jobReads jobReads
+	// appendedCount is 0 or the number of readable versions, which can exceed that of the newest snapshot.
+	appendedCount atomic.Uint64
 
 	// nextIndex is the number of versions, queued ones included. Store.batchMutex guards it and scannedIndexes.
 	nextIndex      proof.VersionIndex

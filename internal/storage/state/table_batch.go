@@ -264,6 +264,7 @@ func (batch *tableBatch) appendVersions(writes []queuedWrite) error {
 			target.rowCount++
 		}
 	}
+	target.appendedCount.Store(target.bitmap.Size() + appendedCount)
 	err := target.bitmap.AppendSetBits(appendedCount)
 	for index := 0; index < len(writes) && err == nil; index++ {
 		if version := &writes[index].version; version.HasPrevious {

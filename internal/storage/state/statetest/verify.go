@@ -2,6 +2,7 @@ package statetest
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -73,6 +74,7 @@ func (model *Model) RequireSnapshot(snapshot *state.Snapshot) {
 		}
 		require.Equal(t, expectedVersions, model.collectRows(snapshot.ScanVersions(id, state.Range{})), "height=%d", height)
 		require.Equal(t, uint64(len(existingRows)), snapshot.RowCount(id))
+		model.requireVersionScan(random, snapshot, id, existingRows)
 		for rowID := range keyCount {
 			key := NewWrite(schema, rowID, 0, nil).Key
 			actual, found, err := snapshot.Get(id, key)
@@ -87,6 +89,23 @@ func (model *Model) RequireSnapshot(snapshot *state.Snapshot) {
 		}
 		model.requireRestartedScans(random, snapshot, schema)
 	}
+}
+
+// requireVersionScan reads a table in two ranges of versions.
+func (model *Model) requireVersionScan(random *rand.Rand, snapshot *state.Snapshot, id table.ID, rows map[string]state.Row) {
+	scan, versionCount := snapshot.NewVersionScan(model.t.Context(), id, func(int) error { return nil }), snapshot.VersionCount(id)
+	var expected, actual [][2][]byte
+	for _, row := range slices.SortedFunc(maps.Values(rows), func(left, right state.Row) int { return cmp.Compare(left.Index, right.Index) }) {
+		expected = append(expected, [2][]byte{row.Key, row.Data})
+	}
+	bounds := []uint64{0, random.Uint64N(versionCount + 1), versionCount + 1}
+	for index := 0; index < 2 && versionCount > 0; index++ {
+		require.NoError(model.t, scan.VisitRows(bounds[index], bounds[index+1], 1, func(key, row []byte) error {
+			actual = append(actual, [2][]byte{key, row})
+			return nil
+		}))
+	}
+	require.Equal(model.t, expected, actual, "height=%d table=%d", snapshot.Height(), id)
 }
 
 // requireRestartedScans reads only the entries of several ranges of one index, with as few iterators as possible.
