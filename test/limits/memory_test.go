@@ -50,8 +50,8 @@ func BenchmarkMemory(b *testing.B) {
 		{"aggregates", func(load memoryLoad) {
 			load.runConcurrently(16, "SELECT JSON_ARRAYAGG(REPEAT('a', 50000)) FROM wide WHERE id < 20000", codeResultTooLarge, codeMemoryExceeded)
 		}},
-		{"sort", func(load memoryLoad) { load.runConcurrently(1, largeSort, codeMemoryExceeded) }},
-		{"sorts", func(load memoryLoad) { load.runConcurrently(16, largeSort, codeMemoryExceeded) }},
+		{"sort", func(load memoryLoad) { load.runConcurrently(1, largeSort, codeSuccess) }},
+		{"sorts", func(load memoryLoad) { load.runConcurrently(16, largeSort, codeSuccess, codeMemoryExceeded) }},
 		{"statements", func(load memoryLoad) {
 			load.runConcurrently(4, "SELECT * FROM triples WHERE (a, b) IN ("+formatList("(%[1]d,%[1]d)", ",", 300_000)+")", codeSuccess, codeMemoryExceeded)
 		}},
@@ -65,7 +65,7 @@ func BenchmarkMemory(b *testing.B) {
 			load.openTransactions()
 			load.sendPartialPackets()
 			for range 3 {
-				load.runConcurrently(16, largeSort, codeMemoryExceeded)
+				load.runConcurrently(16, largeSort, codeSuccess, codeMemoryExceeded)
 			}
 		}},
 	} {

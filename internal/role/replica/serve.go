@@ -19,6 +19,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
 	"github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
+	"github.com/vinterhall/vinterdb/internal/sql/spill"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -84,12 +85,14 @@ func (r *replica) serveSQL(ctx context.Context) error {
 			Admission: newAdmission(r, scheduler), Scheduler: scheduler,
 			Log:  engine.LogConfig{SlowStatementTime: time.Duration(config.SlowQueryMilliseconds) * time.Millisecond, LogsAccess: config.AccessLog},
 			Node: r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
+			SpillDisk:        &spill.Disk{Directory: r.runtime.Config.DataDirectory, Space: r.runtime.Disk},
 			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20, MemoryPoolBytes: memorybudget.Detect().ChooseSQLPoolBytes(r.runtime.Config.Storage.CacheMiB),
 		},
 	})
 	if err != nil {
 		return err
 	}
+	r.runtime.RegisterGauge("spilled_bytes", "Size of the temporary files of the running statements.", func() float64 { return float64(r.runtime.Disk.GetTemporaryBytes()) })
 	r.runtime.RegisterGauge("sql_queue_delay_seconds", "Time for which the oldest new transaction has waited for a core.", func() float64 { return r.getQueueDelay().Seconds() })
 	r.runtime.RegisterGauge("waiting_low_priority_tasks", "Handshakes and long statements that wait for an idle core.", func() float64 { return float64(scheduler.CountWaitingTasks()) })
 	r.runtime.RegisterGauge("withdrawal", "1 while this slow node has left the commit path, and 2 while it also moves its clients to its siblings.", func() float64 {

@@ -17,6 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/ledgerdb"
 	"github.com/vinterhall/vinterdb/internal/sql/namedlock"
 	"github.com/vinterhall/vinterdb/internal/sql/requestrecord"
+	"github.com/vinterhall/vinterdb/internal/sql/spill"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/internal/txn/keyring"
@@ -84,6 +85,11 @@ type Config struct {
 	PartySecret []byte
 	// QueryMemoryLimit bounds the estimated memory of one statement, in bytes. 0 selects the default.
 	QueryMemoryLimit int64
+	// SpillDisk, unless nil, takes what the operators of a statement hold beyond half of its memory.
+	SpillDisk *spill.Disk
+	// SpillSize, unless 0, replaces that half, and MinVersionScanRows is as in execute.Environment. Both are for tests with few rows.
+	SpillSize          int
+	MinVersionScanRows uint64
 	// MemoryPoolBytes bounds the estimated memory of all open transactions, and also that of all statements unless
 	// QueryMemoryLimit is set. 0 selects the default.
 	MemoryPoolBytes int64
@@ -126,14 +132,17 @@ type Engine struct {
 	variableMemory memorybudget.Pool
 	logConfig      LogConfig
 	// These are the fields of Config with the same names.
-	queryMemoryLimit  int64
-	exportHeight      proof.Height
-	disablesOptimizer bool
-	plannedStatements interface{ Inc() }
-	admission         Admission
-	scheduler         *priority.Scheduler
-	activeCommitCount *atomic.Int64
-	loginThrottle     loginThrottle
+	queryMemoryLimit   int64
+	spillDisk          *spill.Disk
+	spillSize          int
+	minVersionScanRows uint64
+	exportHeight       proof.Height
+	disablesOptimizer  bool
+	plannedStatements  interface{ Inc() }
+	admission          Admission
+	scheduler          *priority.Scheduler
+	activeCommitCount  *atomic.Int64
+	loginThrottle      loginThrottle
 
 	mutex    sync.RWMutex // protects sessions
 	sessions map[uint32]*Session
@@ -157,6 +166,12 @@ func New(config Config, logger *slog.Logger) (*Engine, error) {
 	engine.variableMemory.Limit = poolBytes / variablePoolDivisor
 	engine.transactionMemory.Limit, engine.statementMemory.Limit = poolBytes, cmp.Or(memoryPoolFactor*config.QueryMemoryLimit, poolBytes)
 	engine.queryMemoryLimit = cmp.Or(config.QueryMemoryLimit, min(DefaultQueryMemoryLimit, poolBytes))
+	if engine.spillDisk, engine.minVersionScanRows = config.SpillDisk, config.MinVersionScanRows; config.SpillDisk != nil {
+		engine.spillSize = cmp.Or(config.SpillSize, int(engine.queryMemoryLimit/2))
+		if err := config.SpillDisk.RemoveOrphans(); err != nil {
+			return nil, err
+		}
+	}
 	return engine, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/execute"
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/spill"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/template"
 	"github.com/vinterhall/vinterdb/internal/sql/temporary"
@@ -29,6 +30,7 @@ type execution struct {
 	job      priority.Job
 	// environment belongs to the current attempt.
 	environment execute.Environment
+	spillFile   spill.File
 	write       dml.Execution
 	// temporaryTarget is nil unless the statement writes temporary tables.
 	temporaryTarget *temporary.Store
@@ -75,11 +77,12 @@ func (session *Session) acquireExecution() *execution {
 	if !isPooled {
 		acquired = new(execution)
 		acquired.scalar = scalar.Statement{AddWarning: acquired.addWarning, Reserve: acquired.reserveMemory, Session: acquired, Job: &acquired.job}
-		acquired.environment = execute.Environment{Statement: &acquired.scalar, FindSnapshot: acquired.findSnapshot}
+		acquired.environment = execute.Environment{Statement: &acquired.scalar, FindSnapshot: acquired.findSnapshot, Spill: &acquired.spillFile}
 		acquired.sendRow = acquired.writeRow
 	}
 	acquired.session, acquired.memory.Pool, acquired.usedBytes, acquired.planBytes = session, &session.engine.statementMemory, 0, 0
-	acquired.job.Scheduler = session.engine.scheduler
+	acquired.job.Scheduler, acquired.spillFile.Disk = session.engine.scheduler, session.engine.spillDisk
+	acquired.environment.SpillSize, acquired.environment.MinVersionScanRows = session.engine.spillSize, session.engine.minVersionScanRows
 	return acquired
 }
 
@@ -90,6 +93,7 @@ func (execution *execution) release() {
 	execution.session.setPrunedReadContext(execution.session.Context()) // The attempt's context may have a timeout.
 	const maxRetainedParameters, maxRetainedBytes = 1 << 16, 64 << 10
 	execution.memory.Release()
+	execution.spillFile.Close()
 	execution.job.Finish()
 	if cap(execution.template.Parameters)+cap(execution.template.RepeatedParameters) > maxRetainedParameters || cap(execution.scratch) > maxRetainedBytes {
 		return

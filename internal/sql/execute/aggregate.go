@@ -23,6 +23,9 @@ type groupTable struct {
 	emit func() error
 	// clusterValue is the value of node.ClusterKey in the last group.
 	clusterValue table.Value
+	// canMerge is that of all calls. spilled is nil while all groups are in memory.
+	canMerge bool
+	spilled  *spilledGroups
 }
 
 func (executor *executor) newGroupTable(node *plan.Aggregate, account *memoryAccount) *groupTable {
@@ -36,10 +39,13 @@ func (executor *executor) newGroupTable(node *plan.Aggregate, account *memoryAcc
 }
 
 func (executor *executor) buildAggregate(node *plan.Aggregate, emit func() error) func() error {
-	groups := executor.newGroupTable(node, executor.newAccount())
-	groups.emit = emit
+	groups := executor.newGroupTable(node, executor.newSpillingAccount())
+	groups.emit, groups.canMerge = emit, !slices.ContainsFunc(node.Calls, func(call *scalar.Aggregate) bool { return !call.CanMerge() })
+	if len(node.Keys) == 0 && !slices.ContainsFunc(node.Calls, (*scalar.Aggregate).IsDistinctCount) {
+		groups.account.spillPercent = 0 // The only group would return to memory.
+	}
 	var runInput func() error
-	if slices.ContainsFunc(node.Calls, func(call *scalar.Aggregate) bool { return !call.CanMerge() }) {
+	if !groups.canMerge {
 		runInput = executor.buildPipeline(node.Input, groups.consumeRow)
 	} else {
 		runInput = executor.buildReducedPipeline(node, groups.consumeRow, groups.newBatch)
@@ -77,7 +83,7 @@ func (groups *groupTable) emitCompleteGroups() error {
 	key := groups.node.ClusterKey
 	previous := groups.clusterValue
 	groups.clusterValue = groups.ctx.Row[key.Index]
-	if groups.account.size < minEmittedSize || key.Type.Compare(previous, groups.clusterValue) == 0 {
+	if groups.account.size < minEmittedSize && groups.spilled == nil || key.Type.Compare(previous, groups.clusterValue) == 0 {
 		return nil
 	}
 	defer groups.swapExpressionAccount(groups.swapExpressionAccount(&groups.statementAccount))
@@ -85,20 +91,26 @@ func (groups *groupTable) emitCompleteGroups() error {
 	appendErr := current.appendRow(groups.ctx.Row)
 	emitErr := groups.emitGroups()
 	groups.removeGroups()
+	groups.dropSpilled()
 	groups.loadSlots(current.slots, current.getRow(0))
 	return cmp.Or(appendErr, emitErr)
 }
 
 // consumeRow adds the current row to its group.
-func (groups *groupTable) consumeRow() error {
+func (groups *groupTable) consumeRow() (err error) {
 	if groups.node.IsRollup {
-		return groups.addToAllLevels()
+		err = groups.addToAllLevels()
+	} else {
+		groups.key = groups.key[:0]
+		for index := range groups.node.Keys {
+			groups.evaluateKey(index)
+		}
+		err = groups.addToGroup(groups.key)
 	}
-	groups.key = groups.key[:0]
-	for index := range groups.node.Keys {
-		groups.evaluateKey(index)
+	if err != nil {
+		return err
 	}
-	return groups.addToGroup(groups.key)
+	return groups.spillIfDue()
 }
 
 func (groups *groupTable) evaluateKey(index int) {
@@ -158,6 +170,9 @@ func (groups *groupTable) getAccumulators(index int) []scalar.Accumulator {
 }
 
 func (groups *groupTable) emitGroups() (err error) {
+	if groups.spilled != nil {
+		return groups.spilled.emitGroups()
+	}
 	if len(groups.node.Keys) == 0 && groups.rows.count == 0 {
 		for _, slot := range groups.rows.slots {
 			groups.ctx.Row[slot] = table.Value{}
@@ -169,25 +184,32 @@ func (groups *groupTable) emitGroups() (err error) {
 		order = groups.sortKeys(nil, &groups.keys.keyList)
 	}
 	for position := 0; position < groups.rows.count && err == nil; position++ {
+		groupIndex := position
 		if order != nil {
-			groups.loadGroup(order[position].index)
-			groups.clearRolledUpKeys()
-		} else {
-			groups.loadGroup(position)
+			groupIndex = order[position].index
 		}
-		if err = groups.countRow(); err == nil {
-			err = groups.emit()
-		}
+		groups.loadSlots(groups.rows.slots, groups.rows.getRow(groupIndex))
+		groups.loadResults(groups.getAccumulators(groupIndex))
+		err = groups.emitGroup()
 	}
 	return err
 }
 
-func (groups *groupTable) loadGroup(groupIndex int) {
-	groups.loadSlots(groups.rows.slots, groups.rows.getRow(groupIndex))
-	accumulators := groups.getAccumulators(groupIndex)
+func (groups *groupTable) loadResults(accumulators []scalar.Accumulator) {
 	for index, call := range groups.node.Calls {
 		groups.ctx.Row[groups.node.CallSlots[index]] = call.GetResult(&groups.ctx, &accumulators[index])
 	}
+}
+
+// emitGroup emits the group whose first row and results are loaded.
+func (groups *groupTable) emitGroup() error {
+	if groups.node.IsRollup {
+		groups.clearRolledUpKeys()
+	}
+	if err := groups.countRow(); err != nil {
+		return err
+	}
+	return groups.emit()
 }
 
 func (groups *groupTable) clearRolledUpKeys() {
@@ -202,6 +224,7 @@ func (groups *groupTable) clearRolledUpKeys() {
 
 func (groups *groupTable) reset() {
 	groups.removeGroups()
+	groups.dropSpilled()
 	groups.key, groups.clusterValue = truncateSlice(groups.key, 1), table.Value{}
 }
 
@@ -237,6 +260,11 @@ func (batch *groupBatch) merge() error {
 		for index, call := range target.node.Calls {
 			call.Merge(&target.ctx, &accumulators[index], &batch.getAccumulators(groupIndex)[index])
 		}
+		if err := target.ctx.Err(); err != nil {
+			return err
+		} else if err := target.spillIfDue(); err != nil {
+			return err
+		}
 	}
-	return target.ctx.Err()
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/spill"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -67,6 +68,8 @@ type executor struct {
 	drivingScans map[*plan.Scan]*parallelPipeline
 	// openScans have an open iterator.
 	openScans []*scanOperator
+	// idleReaders have the buffers for lookups in spilled caches, which can nest.
+	idleReaders []*spill.TableReader
 	// worker is set only in a worker of a parallel pipeline.
 	worker *worker
 }
@@ -96,7 +99,7 @@ func (executor *executor) end() {
 	clear(executor.ctx.Row)
 	executor.ctx.Reset(nil, nil)
 	executor.statementAccount.release()
-	executor.statement, executor.transaction = scalar.Statement{}, nil
+	executor.statement, executor.transaction, executor.idleReaders = scalar.Statement{}, nil, nil
 }
 
 // build returns a function that runs node and calls emit for each of its rows. It returns the first error of emit.

@@ -36,7 +36,7 @@ func (scan *scanOperator) countLookup() *rowCache {
 	if scan.lookupCount%lookupsPerCheck != 0 || scan.rowCount < lookupsPerCheck || !scan.reader.IsReadOnly() {
 		return nil
 	} else if scan.lookups == nil {
-		scan.lookups = scan.getCache(scan.node, nil, scan.listDecodedSlots())
+		scan.lookups = scan.getCache(scan.node, nil, scan.listDecodedSlots(), false)
 	}
 	rowCount := int64(scan.reader.Snapshot().RowCount(scan.schema.ID))
 	// Only the goroutine that crosses the threshold fills the cache. The others continue with lookups meanwhile.

@@ -2,10 +2,19 @@ package execute
 
 import "sync"
 
+const (
+	// An operator spills once the run has its percentage of Environment.SpillSize, and it has 1/spillSizeDivisor of that size itself.
+	// A hash table stays longer, because its lookups slow down the most.
+	defaultSpillPercent, hashSpillPercent = 100, 150
+	spillSizeDivisor                      = 8
+	// minForcedSpillSize is the size from which an operator spills if it gets no more memory.
+	minForcedSpillSize = 256 << 10
+)
+
 // memoryPool is the memory of one run. The statement is charged for its peak.
 type memoryPool struct {
-	mutex      sync.Mutex
-	size, peak int
+	mutex                 sync.Mutex
+	size, peak, spillSize int
 	// reserve is nil if there is no limit.
 	reserve func(size int) error
 }
@@ -24,6 +33,12 @@ func (pool *memoryPool) grow(size int) error {
 	return nil
 }
 
+func (pool *memoryPool) getSize() int {
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	return pool.size
+}
+
 func (pool *memoryPool) shrink(size int) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
@@ -34,6 +49,13 @@ func (pool *memoryPool) shrink(size int) {
 type memoryAccount struct {
 	pool          *memoryPool
 	size, granted int
+	// spillPercent is 0 unless the operator checks mustSpill after each row.
+	spillPercent int
+	mustSpill    bool
+}
+
+func (executor *executor) newSpillingAccount() *memoryAccount {
+	return &memoryAccount{pool: &executor.shared.memory, spillPercent: defaultSpillPercent}
 }
 
 func (executor *executor) newAccount() *memoryAccount {
@@ -55,6 +77,13 @@ func (account *memoryAccount) requestGrant() error {
 	if err == nil {
 		account.granted += growth
 	}
+	switch spillSize := account.pool.spillSize; {
+	case spillSize == 0 || account.spillPercent == 0:
+	case err == nil:
+		account.mustSpill = account.size >= spillSize/spillSizeDivisor && 100*account.pool.getSize() > account.spillPercent*spillSize
+	case account.granted >= minForcedSpillSize && account.size <= account.granted/4*5: // The operator finishes its row.
+		account.mustSpill, err = true, nil
+	}
 	return err
 }
 
@@ -62,7 +91,7 @@ func (account *memoryAccount) release() {
 	if account.granted > 0 {
 		account.pool.shrink(account.granted)
 	}
-	account.size, account.granted = 0, 0
+	account.size, account.granted, account.mustSpill = 0, 0, false
 }
 
 // swapExpressionAccount makes account pay for what expressions reserve, and returns the one that did.

@@ -108,6 +108,7 @@ func (pipeline *parallelPipeline) isSafeFor(scan *scanOperator) bool {
 }
 
 func (pipeline *parallelPipeline) mergePartitions(scan *scanOperator, reader *txn.Transaction, partitions []partition, workerCount int) error {
+	scan.splitCount++
 	parent := scan.statement.Cancel
 	if parent == nil {
 		parent = context.Background()
@@ -120,6 +121,7 @@ func (pipeline *parallelPipeline) mergePartitions(scan *scanOperator, reader *tx
 	defer cancel()
 	for range workerCount {
 		started := newWorker(ctx, scan, reader)
+		started.workerCount = workerCount
 		running.Go(func() { started.processPartitions(queue) })
 	}
 	queuedCount := 0

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/spill"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -28,6 +29,11 @@ type Environment struct {
 	FindSnapshot func(table.Value) (*state.Snapshot, error)
 	// MaxRecursionDepth limits the iterations of a recursive common table expression. 0 selects the default.
 	MaxRecursionDepth int
+	// SpillSize is 0, or the memory of a run beyond which its large operators continue in Spill.
+	SpillSize int
+	Spill     *spill.File
+	// MinVersionScanRows, unless 0, replaces DefaultMinVersionScanRows. It changes the order of rows, so it is only for tests.
+	MinVersionScanRows uint64
 	// IsSerial keeps a query whose rows are consumed slowly from holding the shared scan workers.
 	IsSerial bool
 	// LocksInScans replaces Program.LockRows: scans lock the rows of FOR UPDATE without waiting, as they always do for FOR SHARE.
@@ -83,6 +89,7 @@ func (program *Program) acquireInstance(environment Environment) *instance {
 		}
 	}
 	pooled.shared.Environment, pooled.shared.memory.reserve = environment, environment.Statement.Reserve
+	pooled.shared.memory.spillSize = environment.SpillSize
 	pooled.begin(*environment.Statement, environment.Transaction)
 	return pooled
 }

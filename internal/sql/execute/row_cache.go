@@ -6,6 +6,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
+	"github.com/vinterhall/vinterdb/internal/sql/spill"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -28,12 +29,15 @@ type rowCache struct {
 	// result is the value of a subquery that stores no rows, and nullRows are the rows of IN that have a NULL.
 	result   table.Value
 	nullRows []int32
+	// spilled, unless nil, replaces the rows, or for IN the keys. encoded is a buffer for filling it.
+	spilled *spill.Table
+	encoded []byte
 }
 
 type rowChain struct{ first, last int32 }
 
 // getCache returns the cache that identity has in the run. slots are the slots that it stores.
-func (executor *executor) getCache(identity any, outerSlots, slots []int) *rowCache {
+func (executor *executor) getCache(identity any, outerSlots, slots []int, canSpill bool) *rowCache {
 	caches := executor.caches
 	if shared := executor.shared; len(outerSlots) == 0 {
 		shared.cacheMutex.Lock()
@@ -45,6 +49,9 @@ func (executor *executor) getCache(identity any, outerSlots, slots []int) *rowCa
 	}
 	if caches[identity] == nil {
 		account := executor.newAccount()
+		if canSpill {
+			account.spillPercent = hashSpillPercent
+		}
 		caches[identity] = &rowCache{
 			outerSlots: outerSlots, outerValues: make([]table.Value, len(outerSlots)),
 			rows: rowBuffer{slots: slots, account: account}, keys: keySet{account: account},
@@ -76,6 +83,9 @@ func (cache *rowCache) ensureFilled(row []table.Value, fill func() error) error 
 	}
 	cache.removeRows()
 	err := fill()
+	if err == nil {
+		err = cache.finishSpilling()
+	}
 	cache.isFilled.Store(err == nil)
 	return err
 }
@@ -99,6 +109,12 @@ func (cache *rowCache) addKeyedRow(key []byte, row []table.Value) error {
 }
 
 func (cache *rowCache) removeRows() {
+	cache.spilled.Release()
+	cache.spilled, cache.encoded, cache.rows.account.mustSpill = nil, nil, false
+	cache.removeBufferedRows()
+}
+
+func (cache *rowCache) removeBufferedRows() {
 	cache.rows.reset()
 	cache.keys.reset()
 	cache.chains, cache.nextRows, cache.nullRows = truncateSlice(cache.chains, wordSize), truncateSlice(cache.nextRows, wordSize), nil

@@ -40,7 +40,9 @@ type scanOperator struct {
 	// The remaining fields belong to one run.
 	reader *txn.Transaction
 	// iterator stays open between the ranges of a reader that records nothing.
-	iterator        *state.Iterator
+	iterator *state.Iterator
+	// versions is set during a scan in version order.
+	versions        *state.VersionScan
 	filter          rowFilter
 	index           *table.Index
 	builder         spanBuilder
@@ -174,6 +176,11 @@ func (scan *scanOperator) readSpan(read *span) error {
 		return scan.processRow(read.lower, row)
 	}
 	bounds := state.Range{Index: scan.index.ID, Lower: read.lower, Upper: read.upper, IsReverse: scan.node.IsReverse}
+	if scan.node.IsUnordered {
+		if isStarted, err := scan.readInVersionOrder(bounds); isStarted || err != nil {
+			return err
+		}
+	}
 	if scan.pipeline != nil && !read.isUnique && scan.shared.visitLockedRow == nil && !scan.skipsLockedRows {
 		return scan.pipeline.scanRange(scan, bounds)
 	}

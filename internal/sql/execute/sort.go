@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
+	"github.com/vinterhall/vinterdb/internal/sql/spill"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -71,6 +72,9 @@ type sorter struct {
 	keptCount int
 	cutoff    []byte
 	key       []byte
+	// external replaces rows and keys once they have spilled.
+	external *spill.Sorter
+	encoded  []byte
 }
 
 func (executor *executor) newSorter(order []plan.SortKey, slots []int, account *memoryAccount) *sorter {
@@ -89,10 +93,40 @@ func (sorted *sorter) consumeRow() error {
 func (sorted *sorter) addRow(key []byte) error {
 	if len(sorted.cutoff) > 0 && bytes.Compare(key, sorted.cutoff) >= 0 {
 		return nil
-	} else if err := sorted.appendRow(key, sorted.ctx.Row); err != nil || sorted.rows.count <= 2*sorted.keptCount || sorted.rows.account.size < minTruncatedSize {
-		return err
+	} else if sorted.external != nil {
+		sorted.encoded = appendSlots(sorted.encoded[:0], sorted.rows.slots, sorted.ctx.Row)
+		return sorted.external.AddRecord(key, sorted.encoded)
 	}
-	return sorted.truncateRows()
+	switch err := sorted.appendRow(key, sorted.ctx.Row); {
+	case err != nil:
+		return err
+	case sorted.rows.account.mustSpill:
+		return sorted.spillRows()
+	case sorted.rows.count > 2*sorted.keptCount && sorted.rows.account.size >= minTruncatedSize:
+		return sorted.truncateRows()
+	}
+	return nil
+}
+
+func (sorted *sorter) spillRows() error {
+	size := sorted.rows.account.chooseSortSize()
+	sorted.external, sorted.cutoff = sorted.newExternalSorter(size), bytes.Clone(sorted.cutoff)
+	for index := range sorted.rows.count {
+		sorted.encoded = appendValues(sorted.encoded[:0], sorted.rows.getRow(index))
+		if err := sorted.external.AddRecord(sorted.keys.getKey(index), sorted.encoded); err != nil {
+			return err
+		}
+	}
+	sorted.removeRows()
+	sorted.rows.account.release()
+	return sorted.rows.account.charge(size)
+}
+
+// removeRows keeps the account.
+func (sorted *sorter) removeRows() {
+	sorted.rows.reset()
+	sorted.keys.reset()
+	sorted.entries = truncateSlice(sorted.entries, sortEntrySize)
 }
 
 func (sorted *sorter) appendRow(key []byte, row []table.Value) error {
@@ -129,9 +163,9 @@ func (sorted *sorter) truncateRows() error {
 }
 
 func (sorted *sorter) reset() {
-	sorted.rows.reset()
-	sorted.keys.reset()
-	sorted.entries, sorted.cutoff, sorted.key = truncateSlice(sorted.entries, sortEntrySize), nil, truncateSlice(sorted.key, 1)
+	sorted.removeRows()
+	sorted.external.Release()
+	sorted.external, sorted.encoded, sorted.cutoff, sorted.key = nil, nil, nil, truncateSlice(sorted.key, 1)
 	sorted.rows.account.release()
 }
 
@@ -161,13 +195,15 @@ func (batch *sortBatch) merge() (err error) {
 }
 
 func (executor *executor) buildSort(node *plan.Sort, emit func() error) func() error {
-	sorted := executor.newSorter(node.Keys, executor.program.liveSlots[node], executor.newAccount())
+	sorted := executor.newSorter(node.Keys, executor.program.liveSlots[node], executor.newSpillingAccount())
 	runInput := sorted.buildInput(node)
 	return func() error {
 		defer sorted.reset()
 		_, sorted.keptCount = executor.evaluateRowRange(node, node.TopRows)
 		err := runInput()
-		if err == nil {
+		if err == nil && sorted.external != nil {
+			return sorted.external.VisitSorted(func(_, value []byte) error { return executor.emitEncoded(sorted.rows.slots, value, emit) })
+		} else if err == nil {
 			err = sorted.sortRows()
 		}
 		for index := 0; err == nil && index < len(sorted.entries); index++ {

@@ -21,9 +21,10 @@ const (
 	minListedRowWork, maxListedRowCount = 4, 4096
 )
 
-// partition is a range of the index of a scan that was split.
+// partition is a range of the index of a scan that was split, or of its table's versions.
 type partition struct {
-	bounds state.Range
+	bounds   state.Range
+	versions versionRange
 	// results is closed after the partition's last batch.
 	results chan workerResult
 }
@@ -63,7 +64,25 @@ type rangeSplit struct {
 // scanInParallel reads all of the range, or nothing.
 func (split rangeSplit) scanInParallel() (isStarted bool, _ error) {
 	scan := split.scan
-	if scan.shared.IsSerial || split.countPartitions(scan.reader.Snapshot().RowCount(scan.schema.ID)) < 3 || !scan.pipeline.isSafeFor(scan) {
+	if split.countPartitions(scan.reader.Snapshot().RowCount(scan.schema.ID)) < 3 {
+		return false, nil
+	}
+	return scan.splitScan(func(workerCount int) (bool, error) {
+		partitions, err := split.listPartitions(partitionsPerWorker * workerCount)
+		if len(partitions) < 2 || len(partitions) < workerCount && split.hasInnerSplits || err != nil {
+			return false, err
+		}
+		reader, err := scan.reader.DelegateScan(scan.schema, split.bounds, scan.filter.columns)
+		if reader == nil {
+			return false, err
+		}
+		return true, scan.pipeline.mergePartitions(scan, reader, partitions, min(workerCount, len(partitions)))
+	})
+}
+
+// splitScan calls run if the pipeline of scan can have at least two workers.
+func (scan *scanOperator) splitScan(run func(workerCount int) (isStarted bool, _ error)) (isStarted bool, _ error) {
+	if scan.shared.IsSerial || !scan.pipeline.isSafeFor(scan) {
 		return false, nil
 	}
 	workerCount := scanWorkers.acquireWorkers()
@@ -77,16 +96,7 @@ func (split rangeSplit) scanInParallel() (isStarted bool, _ error) {
 		return false, nil
 	}
 	defer scan.shared.memory.shrink(workerCount * workerMemorySize)
-	partitions, err := split.listPartitions(partitionsPerWorker * workerCount)
-	if len(partitions) < 2 || len(partitions) < workerCount && split.hasInnerSplits || err != nil {
-		return false, err
-	}
-	reader, err := scan.reader.DelegateScan(scan.schema, split.bounds, scan.filter.columns)
-	if reader == nil {
-		return false, err
-	}
-	scan.splitCount++
-	return true, scan.pipeline.mergePartitions(scan, reader, partitions, min(workerCount, len(partitions)))
+	return run(workerCount)
 }
 
 func (split rangeSplit) countPartitions(rowCount uint64) int {

@@ -54,7 +54,7 @@ func (executor *executor) newSubquery(subquery *plan.Subquery, outerSlots []int)
 	}
 	operator := &subqueryOperator{
 		executor: executor, Subquery: subquery, isVolatile: plan.IsVolatile(subquery.Input),
-		cache: executor.getCache(subquery, outerSlots, plan.ListSlots(subquery.Columns)),
+		cache: executor.getCache(subquery, outerSlots, plan.ListSlots(subquery.Columns), subquery.HashKeys != nil && len(subquery.Columns) == 1),
 	}
 	operator.runInput = executor.buildPipeline(subquery.Input, operator.consumeRow)
 	return operator
@@ -94,14 +94,48 @@ func (operator *subqueryOperator) storeCandidate() error {
 	if hasNull {
 		key = operator.appendKey(append(key[:0], 0), operator.Columns) // No key without a NULL starts with 0.
 	}
-	if _, isNew, err := cache.keys.addKey(key); err != nil || !isNew {
+	if cache.spilled != nil && !hasNull {
+		return cache.spilled.AddRecord(key, nil)
+	} else if _, isNew, err := cache.keys.addKey(key); err != nil || !isNew {
 		return err
+	} else if cache.rows.account.mustSpill && !hasNull && cache.spilled == nil {
+		return operator.spillKeys()
 	} else if hasNull {
 		cache.nullRows = append(cache.nullRows, int32(cache.rows.count))
 	} else if len(operator.Columns) == 1 && cache.rows.count > 0 {
 		return nil
 	}
 	return cache.rows.appendRow(operator.ctx.Row)
+}
+
+// spillKeys is for IN on one column, which needs only the current row and one with a NULL.
+func (operator *subqueryOperator) spillKeys() error {
+	cache, hasNull := operator.cache, len(operator.cache.nullRows) > 0
+	err := operator.spillCache(cache, func() (err error) {
+		for index := 0; index < len(cache.keys.ends) && err == nil; index++ {
+			err = cache.spilled.AddRecord(cache.keys.getKey(index), nil)
+		}
+		return err
+	})
+	if err == nil {
+		err = cache.rows.appendRow(operator.ctx.Row)
+	}
+	if err == nil && hasNull {
+		cache.nullRows, err = []int32{1}, cache.rows.appendRow(make([]table.Value, len(operator.ctx.Row)))
+	}
+	return err
+}
+
+// hasKey is false after an error, which is in operator.ctx.
+func (operator *subqueryOperator) hasKey(key []byte) (isFound bool) {
+	if operator.cache.spilled == nil {
+		return operator.cache.keys.findKey(key) >= 0
+	}
+	operator.ctx.Fail(operator.stop.ignore(operator.visitSpilled(operator.cache, key, func([]byte) error {
+		isFound = true
+		return &operator.stop
+	})))
+	return isFound
 }
 
 // lookUpOperands returns the value of IN for the stored rows.
@@ -112,7 +146,7 @@ func (operator *subqueryOperator) lookUpOperands() table.Value {
 	candidateCount := len(cache.nullRows)
 	if hasNull {
 		candidateCount = cache.rows.count
-	} else if cache.keys.findKey(key) >= 0 {
+	} else if operator.hasKey(key) {
 		return table.NewBool(true)
 	}
 	for index := 0; index < candidateCount; index++ {

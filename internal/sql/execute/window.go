@@ -44,15 +44,50 @@ func (executor *executor) buildWindow(node *plan.Window, emit func() error) func
 	return func() error {
 		defer window.reset()
 		window.evaluateCounts()
-		err := runInput()
-		if err == nil {
-			err = window.sortRows()
+		if len(node.PartitionKeys) > 0 {
+			window.rows.account.spillPercent = defaultSpillPercent
 		}
-		for start := 0; err == nil && start < len(window.entries); start = window.partition.end {
-			err = window.emitPartition(start)
+		if err := runInput(); err != nil {
+			return err
+		} else if window.external != nil {
+			return window.emitSpilled()
 		}
+		return window.emitPartitions()
+	}
+}
+
+func (window *windowOperator) emitPartitions() error {
+	err := window.sortRows()
+	for start := 0; err == nil && start < len(window.entries); start = window.partition.end {
+		err = window.emitPartition(start)
+	}
+	return err
+}
+
+// emitSpilled loads one partition at a time, which must fit in memory.
+func (window *windowOperator) emitSpilled() error {
+	account, prefix := window.rows.account, []byte(nil)
+	sortSize := account.size
+	account.spillPercent = 0
+	err := window.external.VisitSorted(func(key, value []byte) error {
+		if window.rows.count > 0 && !bytes.HasPrefix(key, prefix) {
+			if err := window.emitPartitions(); err != nil {
+				return err
+			}
+			window.removeRows()
+			account.size = sortSize
+		}
+		return window.emitEncoded(window.rows.slots, value, func() error {
+			if window.rows.count == 0 {
+				prefix = window.appendSortKey(prefix[:0], window.node.PartitionKeys)
+			}
+			return window.appendRow(key, window.ctx.Row)
+		})
+	})
+	if err != nil {
 		return err
 	}
+	return window.emitPartitions()
 }
 
 func (window *windowOperator) evaluateCounts() {

@@ -44,6 +44,8 @@ type worker struct {
 	reader    *txn.Transaction
 	partition *partition
 	result    workerResult
+	// workerCount includes the other workers of origin.
+	workerCount int
 }
 
 // newWorker must be called on the goroutine of origin. reader reads the table of origin.
@@ -90,6 +92,9 @@ func (worker *worker) processPartition(claimed *partition, runPipeline func() er
 // scanPartition runs in place of the worker's copy of the driving scan.
 func (worker *worker) scanPartition(scan *scanOperator) error {
 	scan.reader, scan.index, scan.filter = worker.reader, worker.origin.index, worker.origin.filter
+	if versions := worker.origin.versions; versions != nil {
+		return scan.scanVersions(versions, worker.partition.versions, worker.workerCount)
+	}
 	_, err := scan.scanRange(worker.partition.bounds, math.MaxInt, false)
 	return err
 }

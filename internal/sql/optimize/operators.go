@@ -89,6 +89,9 @@ func (optimizer *optimizer) planAggregate(aggregate plan.Aggregate, needed reque
 	}
 	aggregate.Input = input.node
 	aggregate.ClusterKey, aggregate.CountedTable = findClusterKey(&aggregate), findCountedTable(&aggregate)
+	if aggregate.ClusterKey != nil {
+		plan.FindDrivingScan(aggregate.Input).IsUnordered = false
+	}
 	planned := input.addBuffer(&aggregate)
 	planned.rowCount = optimizer.estimateGroups(input.rowCount, aggregate.Keys)
 	return planned

@@ -66,6 +66,10 @@ func (optimizer *optimizer) planDirectScan(source *plan.Table, needed request) (
 	best.rowCount *= optimizer.estimateSelectivity(removeConditions(needed.conditions, best.used))
 	enforced, remaining := partitionConditions(needed.conditions, func(condition *scalar.Expr) bool { return slices.Contains(best.enforced, condition) })
 	scan := &plan.Scan{Table: source, Paths: best.paths, IsReverse: best.isReverse, Conditions: orderByCost(remaining), Rechecks: enforced}
+	// A few rows without a condition are cheap in any order, and locks keep the order of the key.
+	scan.IsUnordered = best.paths[0].IsFullScan() && best.paths[0].Index.ID == table.PrimaryIndex && len(best.paths) == 1 &&
+		(len(needed.order) == 0 || !best.isOrdered) && (!needed.isLimited || len(remaining) > 0 || len(needed.order) > 0) &&
+		!slices.ContainsFunc(optimizer.query.Tables, (*plan.Table).HasLock)
 	return candidate{node: scan, estimate: best.estimate, isOrdered: best.isOrdered}, best.used
 }
 

@@ -57,9 +57,11 @@ func (source *Table) HasColumnSlot(slot int) bool {
 type Scan struct {
 	Table *Table
 	// Paths is not empty. If all have the same index, the rows are in its order.
-	Paths      []IndexPath
-	IsReverse  bool
-	Conditions []*scalar.Expr
+	Paths     []IndexPath
+	IsReverse bool
+	// IsUnordered marks a full scan of the primary index that may produce its rows in another order.
+	IsUnordered bool
+	Conditions  []*scalar.Expr
 	// Rechecks are the conditions that Paths enforce. They are evaluated only if a value has no exact key.
 	Rechecks []*scalar.Expr
 }

@@ -56,6 +56,7 @@ func (monitor *Monitor) getUsableBytes() uint64 {
 func (monitor *Monitor) measureLimit() (vfs.DiskUsage, time.Duration) {
 	usedBytes, fileCount := measureDirectory(monitor.fs, monitor.directory, BranchDirectoryName, DamagedStateDirectoryName)
 	monitor.usedBytes.Store(usedBytes)
+	usedBytes = monitor.GetUsedBytes()
 	usableBytes := monitor.getUsableBytes()
 	usage := vfs.DiskUsage{TotalBytes: monitor.maxBytes, UsedBytes: usedBytes, AvailBytes: usableBytes - min(usedBytes, usableBytes)}
 	// Eviction follows the measurements, so they are more frequent than the levels need.
@@ -83,8 +84,13 @@ func (monitor *Monitor) admitBytes(ctx context.Context, byteCount uint64) error 
 	}
 }
 
-// GetUsedBytes returns the size of the directory, or 0 without a limit.
-func (monitor *Monitor) GetUsedBytes() uint64 { return monitor.usedBytes.Load() }
+// GetUsedBytes returns the size of the directory with the temporary files, or 0 without a limit.
+func (monitor *Monitor) GetUsedBytes() uint64 {
+	if monitor.maxBytes == 0 {
+		return 0
+	}
+	return monitor.usedBytes.Load() + monitor.temporaryBytes.Load()
+}
 
 // GetUrgency returns 0 up to the target size of the directory, and grows to 1 at the level Low.
 func (monitor *Monitor) GetUrgency() float64 {

@@ -65,7 +65,8 @@ type Monitor struct {
 	measured      notify.Signal
 	// isLimitFull says that the limit causes the level Full.
 	isLimitFull atomic.Bool
-	usedBytes   atomic.Uint64
+	// usedBytes is the measured size of the directory, which lacks temporaryBytes.
+	usedBytes, temporaryBytes atomic.Uint64
 }
 
 // Open measures the disk of directory. If that is full, it releases the reserve file, so that the node can start and prune.
