@@ -22,7 +22,7 @@ type Level int32
 // The levels. The margin is a sixteenth of the disk, and at most maxMarginBytes.
 const (
 	Normal Level = iota
-	// Low is below a tenth of the disk. A replica node keeps little history.
+	// Low is below a tenth of the disk, or of the limit if that is smaller. A replica node keeps little history.
 	Low
 	// Critical is below 1.5 margins. A replica node keeps only the history that it needs.
 	Critical
@@ -95,12 +95,12 @@ func (monitor *Monitor) Run(ctx context.Context) {
 func (monitor *Monitor) measureUsage() time.Duration {
 	if usage, err := monitor.fs.GetDiskUsage(monitor.directory); err == nil { // Otherwise the last measurement stays in force.
 		monitor.usage.Store(&usage)
-		monitor.diskLevel = computeLevel(usage, monitor.diskLevel)
+		monitor.diskLevel = monitor.computeLevel(usage, monitor.diskLevel)
 	}
 	pause := choosePollInterval(*monitor.usage.Load())
 	if monitor.maxBytes > 0 {
 		usage, limitPause := monitor.measureLimit()
-		monitor.limitLevel = computeLevel(usage, monitor.limitLevel)
+		monitor.limitLevel = monitor.computeLevel(usage, monitor.limitLevel)
 		monitor.isLimitFull.Store(monitor.limitLevel >= Full)
 		pause = min(pause, limitPause)
 	}
@@ -119,9 +119,9 @@ func (monitor *Monitor) measureUsage() time.Duration {
 func computeMargin(usage vfs.DiskUsage) uint64 { return min(usage.TotalBytes/16, maxMarginBytes) }
 
 // computeLevel leaves a level only an eighth of the margin above its threshold, so that it does not alternate.
-func computeLevel(usage vfs.DiskUsage, previous Level) Level {
-	margin := computeMargin(usage)
-	thresholds := [...]uint64{Low: usage.TotalBytes / lowDivisor, Critical: margin * 3 / 2, Full: margin, FetchingStopped: margin * 3 / 4, ReplayStopped: margin / 2}
+func (monitor *Monitor) computeLevel(usage vfs.DiskUsage, previous Level) Level {
+	margin, lowBytes := computeMargin(usage), min(usage.TotalBytes, cmp.Or(monitor.maxBytes, usage.TotalBytes))/lowDivisor
+	thresholds := [...]uint64{Low: lowBytes, Critical: margin * 3 / 2, Full: margin, FetchingStopped: margin * 3 / 4, ReplayStopped: margin / 2}
 	for level := ReplayStopped; level > Normal; level-- {
 		if usage.AvailBytes < thresholds[level] || level <= previous && usage.AvailBytes < thresholds[level]+margin/8 {
 			return level

@@ -143,3 +143,12 @@ func TestReserveIsReleasedOnlyByAStartOnAFullDisk(t *testing.T) {
 func TestUnknownUsageIsNormal(t *testing.T) {
 	require.Equal(t, Normal, Open(vfs.NewMem(), "", 0, slog.New(slog.DiscardHandler)).GetLevel())
 }
+
+func TestDiskWithSpaceForTheLimitIsNotLow(t *testing.T) {
+	usage := vfs.DiskUsage{TotalBytes: 250 << 30, AvailBytes: 24 << 30}
+	require.Equal(t, Low, new(Monitor).computeLevel(usage, Normal))
+	limited := &Monitor{maxBytes: 20 << 30}
+	require.Equal(t, Normal, limited.computeLevel(usage, Normal))
+	usage.AvailBytes = 2<<30 - 1
+	require.Equal(t, Low, limited.computeLevel(usage, Normal))
+}
