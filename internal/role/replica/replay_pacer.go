@@ -41,6 +41,8 @@ const (
 	maxPause       = 2 * time.Second
 	// There is no pause after minQuietTime without a small transaction, because it would benefit none.
 	minQuietTime = 100 * time.Millisecond
+	// quietWindowFactor widens the window then, which must cover the whole latency of a commit to keep replay busy.
+	quietWindowFactor = 4
 
 	// overrunRefillTime covers the last operation of a transaction that exhausts its budget.
 	overrunRefillTime = 300 * time.Millisecond
@@ -103,6 +105,12 @@ func (pacer *replayPacer) getBusyDuration() time.Duration {
 	return pacer.busyDuration
 }
 
+func (pacer *replayPacer) isQuiet() bool {
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	return time.Since(pacer.lastSmallTime) > minQuietTime
+}
+
 // admitBody waits until body may be submitted, in order of arrival. The caller then calls release with the
 // result of the transaction, which is zero if it has none.
 func (pacer *replayPacer) admitBody(ctx context.Context, body []byte, rowBytes int, objects *catalog.Catalog) (release func(txn.CommitResult), _ error) {
@@ -129,6 +137,9 @@ func (pacer *replayPacer) reserveReplayTime(ctx context.Context, body []byte, ro
 	replayTime, err := estimateReplayTime(body, rowBytes, objects)
 	if err != nil || replayTime < minPacedReplayTime {
 		return func(txn.CommitResult) {}, err
+	}
+	if pacer.isQuiet() {
+		replayTime /= quietWindowFactor
 	}
 	weight := int64(min(replayTime, maxReplayTimeInFlight))
 	if err := pacer.acquireWeight(ctx, weight); err != nil {
@@ -166,10 +177,10 @@ func (pacer *replayPacer) acquireWeight(ctx context.Context, weight int64) error
 // pauseAfterBatch lets the transactions that queued behind the batch at height commit, and slower nodes catch up.
 func (pacer *replayPacer) pauseAfterBatch(height proof.Height) {
 	pacer.mutex.Lock()
-	duration, quietTime := *pacer.findBatchDuration(height), time.Since(pacer.lastSmallTime)
+	duration := *pacer.findBatchDuration(height)
 	pacer.mutex.Unlock()
 	// Small transactions that arrived during this batch are not applied yet, so a long one always pauses.
-	if quietTime > minQuietTime && duration < minQuietTime {
+	if pacer.isQuiet() && duration < minQuietTime {
 		return
 	}
 	startTime, initialBusyDuration := time.Now(), pacer.getBusyDuration()
