@@ -37,15 +37,15 @@ def format_subject_name(host: str) -> str:
         return f"DNS:{host}"
 
 
-def create_network(bundle: Path, work_directory: Path) -> None:
+def create_network(bundle: Path, work_directory: Path, flags: list[str]) -> None:
     """The files are created at their later path, because the manifest has absolute paths."""
     hosts, network = read_hosts(bundle), work_directory / "network"
-    party_count = sum(get_role(name) == "verifier" for name in hosts)
+    roles = [get_role(name) for name in hosts]
     for directory in (network, bundle / "network"):
         shutil.rmtree(directory, ignore_errors=True)
     network.mkdir(parents=True)
-    subprocess.run([bundle / "bin/consortiumbench", "create", bundle / "hosts.json", "--data-dir", network, f"--parties={party_count}",
-                    "--certificate=tls.crt", "--key=tls.key"], check=True)
+    subprocess.run([bundle / "bin/consortiumbench", "create", bundle / "hosts.json", "--data-dir", network, f"--parties={roles.count('verifier')}",
+                    f"--log-nodes={roles.count('log')}", "--certificate=tls.crt", "--key=tls.key", *flags], check=True)
     subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-days", "30", "-subj", "/CN=benchmark",
                     "-addext", "subjectAltName=" + ",".join(map(format_subject_name, hosts.values())),
                     "-keyout", network / "tls.key", "-out", network / "tls.crt"], check=True, capture_output=True)
@@ -53,7 +53,7 @@ def create_network(bundle: Path, work_directory: Path) -> None:
 
 
 class Machine:
-    def __init__(self, bundle: Path, host: str, work_directory: Path, output_directory: Path) -> None:
+    def __init__(self, bundle: Path, host: str, work_directory: Path, output_directory: Path, node_core_count: int | None) -> None:
         self.hosts, self.host, self.output_directory = read_hosts(bundle), host, output_directory
         names = [name for name, other in self.hosts.items() if other == host]
         if len(names) != 1:
@@ -61,7 +61,7 @@ class Machine:
         self.node_name, self.role = names[0], get_role(names[0])
         self.bundle, self.work_directory, self.network = bundle, work_directory, work_directory / "network"
         cores = sorted(os.sched_getaffinity(0))
-        self.node_cores = cores[:CORE_COUNTS.get(self.role, len(cores))]
+        self.node_cores = cores[:node_core_count or CORE_COUNTS.get(self.role, len(cores))]
         self.generator_cores = cores[len(self.node_cores):] or cores
         output_directory.mkdir(parents=True, exist_ok=True)
         (output_directory / "node-name").write_text(self.node_name)
@@ -107,8 +107,9 @@ def main() -> None:
     parser.add_argument("bundle", type=lambda path: Path(path).resolve())
     parser.add_argument("--work-directory", type=lambda path: Path(path).resolve(), default=Path("/var/tmp/vinterdb-benchmark"),
                         help="holds the node's data, at the same path on every machine; `start` empties its subdirectory network")
+    parser.add_argument("--node-cores", type=int, help="cores of the node, instead of 4, or 8 for a log node")
     commands = parser.add_subparsers(dest="command", required=True)
-    commands.add_parser("create")
+    commands.add_parser("create").add_argument("flags", nargs="*", help="for `consortiumbench create`, after --")
     start, bench = commands.add_parser("start"), commands.add_parser("bench")
     for command in (start, bench):
         command.add_argument("host", help="this machine's name in hosts.json")
@@ -118,10 +119,10 @@ def main() -> None:
     bench.add_argument("flags", nargs=argparse.REMAINDER, help="for `vinterdb bench` on the coordinator")
     arguments = parser.parse_args()
     if arguments.command == "create":
-        return create_network(arguments.bundle, arguments.work_directory)
+        return create_network(arguments.bundle, arguments.work_directory, arguments.flags)
     _, max_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptors, max_descriptors))
-    machine = Machine(arguments.bundle, arguments.host, arguments.work_directory, arguments.output_directory)
+    machine = Machine(arguments.bundle, arguments.host, arguments.work_directory, arguments.output_directory, arguments.node_cores)
     if arguments.command == "start":
         return machine.start_node(arguments.keep_data)
     sys.exit(machine.run_benchmark(arguments.run_name, arguments.flags))

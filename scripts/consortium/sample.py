@@ -13,7 +13,7 @@ from pathlib import Path
 
 INTERVAL_SECONDS = 5
 STAGE_PATTERN = re.compile(r'^vinterdb_commit_stage_seconds_(sum|count)\{stage="(\w+)"\} (\S+)$', re.MULTILINE)
-METRIC_PATTERN = re.compile(r"^vinterdb_(leader|height|network_sent_bytes_total|disk_written_bytes_total) (\S+)$", re.MULTILINE)
+METRIC_PATTERN = re.compile(r"^vinterdb_(leader|height|withdrawal|machine_delay_seconds|ledger_fetched_bytes_total|local_bytes|network_sent_bytes_total|disk_written_bytes_total) (\S+)$", re.MULTILINE)
 
 
 def read_pressure_microseconds(resource: str) -> int:
