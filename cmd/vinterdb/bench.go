@@ -40,6 +40,9 @@ func newBenchCommand() *cobra.Command {
 	flags.Int64Var(&options.TPCCScale.ItemCount, "items", options.TPCCScale.ItemCount, "tpcc: items, and stock rows per warehouse")
 	flags.Int64Var(&options.TPCCScale.CustomersPerDistrict, "customers", options.TPCCScale.CustomersPerDistrict, "tpcc: customers and loaded orders per district")
 	flags.BoolVar(&options.ReuseData, "reuse-data", false, "keep the tables of an earlier run and extend them to --rows")
+	flags.BoolVar(&options.SkipsOldRows, "skip-old-rows", false, "with --reuse-data: check only the rows that this run inserts or changes")
+	loadsOnly := flags.Bool("load-only", false, "end after loading the rows; --reuse-data resumes an interrupted load")
+	flags.IntVar(&options.LoadConnectionCount, "load-connections", options.LoadConnectionCount, "connections that load the rows")
 	flags.IntVar(&options.ConnectionCount, "connections", options.ConnectionCount, "connections over all parties")
 	flags.IntVar(&options.ThreadCount, "threads", options.ThreadCount, "threads of the load generator")
 	flags.IntVar(&options.LockingClientsPerParty, "locking-clients", 0, "closed-loop SELECT ... FOR UPDATE clients per party (default 2 for hot-prices)")
@@ -59,7 +62,9 @@ func newBenchCommand() *cobra.Command {
 	workerNode := flags.String("worker", "", "send this replica node's share of the load of a --coordinator")
 	command.MarkFlagsMutuallyExclusive("data-dir", "dsn")
 	command.MarkFlagsMutuallyExclusive("production", "dsn")
+	command.MarkFlagsMutuallyExclusive("skip-old-rows", "dsn")
 	command.MarkFlagsMutuallyExclusive("coordinator", "worker", "dsn")
+	command.MarkFlagsMutuallyExclusive("coordinator", "worker", "load-only")
 
 	command.RunE = func(*cobra.Command, []string) error {
 		if !flags.Changed("seed") {
@@ -88,6 +93,8 @@ func newBenchCommand() *cobra.Command {
 		defer runtime.KeepAlive(make([]byte, 128<<20))
 		var report *bench.Report
 		switch {
+		case *loadsOnly:
+			return benchmark.LoadData(command.Context())
 		case *isCoordinator:
 			report, err = benchmark.RunCoordinator(command.Context())
 		case flags.Changed("worker"):

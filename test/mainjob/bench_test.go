@@ -116,6 +116,37 @@ func TestBenchChecksFindInjectedViolations(t *testing.T) {
 	}
 }
 
+func TestBenchResumesALoadAndChecksOnlyItsOwnChanges(t *testing.T) {
+	t.Parallel()
+	network := clustertest.Start(t, cluster.Options{Topology: cluster.Topology{PartyCount: 1, ReplicaCount: 1, LogNodeCount: 1}})
+	options := newBenchOptions()
+	loader, err := bench.New(bench.NewClusterTarget(&network.Manifest), options, io.Discard)
+	require.NoError(t, err)
+	require.NoError(t, loader.LoadData(t.Context()))
+	conn := network.Dial("party1-replica1", sqlclient.Options{})
+	execute := func(statement string) {
+		affectedRows, err := conn.Exec(statement)
+		require.NoError(t, err)
+		require.Positive(t, affectedRows, statement)
+	}
+	// The second transaction of the load has the trades 80 to 159.
+	for _, rows := range []string{"asks WHERE id", "offers WHERE ask_id", "contracts WHERE id", "shipments WHERE id", "shipment_events WHERE shipment_id"} {
+		execute("DELETE FROM bench_" + rows + " BETWEEN 80 AND 159")
+	}
+	options.Rates, options.ReuseData, options.SkipsOldRows = []int{300}, true, true
+	benchmark := runBenchmark(t, &network.Manifest, options)
+	askCount, err := conn.QueryInt("SELECT COUNT(*) FROM bench_asks WHERE id BETWEEN 80 AND 159")
+	require.NoError(t, err)
+	require.EqualValues(t, 80, askCount)
+
+	execute("UPDATE bench_offers SET seller_id = seller_id + 1 WHERE id = 20")
+	require.Empty(t, listFailedChecks(t, benchmark))
+	execute("UPDATE bench_asks SET status = 'open' WHERE id = 19")
+	require.Equal(t, []string{"goods"}, listFailedChecks(t, benchmark))
+	execute("UPDATE bench_offers SET seller_id = seller_id + 1 WHERE ask_id = 260")
+	require.Equal(t, []string{"rows", "goods"}, listFailedChecks(t, benchmark))
+}
+
 func listFailedChecks(t *testing.T, benchmark *bench.Benchmark) (names []string) {
 	for _, check := range benchmark.RunChecks(t.Context()) {
 		if !check.HasPassed {

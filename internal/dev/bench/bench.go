@@ -35,6 +35,8 @@ type Benchmark struct {
 
 	// The groups from firstGroup to groupCount were loaded for this run.
 	firstGroup, groupCount, runNumber int64
+	// oldRows is nil unless Options.SkipsOldRows is set.
+	oldRows *oldRowBounds
 	// pools has an element for each party with Options.UseProduction. Otherwise all use the first.
 	pools    [][stageCount]recentPool
 	model    *model
@@ -77,7 +79,7 @@ func New(target Target, options Options, progressOutput io.Writer) (*Benchmark, 
 // Run loads the data, runs the workload and checks the result. A failed check is part of the
 // report, not an error. Run may be called once.
 func (b *Benchmark) Run(ctx context.Context) (*Report, error) {
-	if err := b.loadData(ctx); err != nil {
+	if err := b.LoadData(ctx); err != nil {
 		return nil, fmt.Errorf("load data: %w", err)
 	}
 	clients := b.createClients()

@@ -65,10 +65,17 @@ func (b *Benchmark) listKeyRanges(table tableID) []string {
 // listRowSources returns what follows FROM in queries that together return each row of table once.
 func (b *Benchmark) listRowSources(ctx context.Context, dsns []string, table tableID) (sources []string, _ error) {
 	name := b.distributions.tables[table].name
-	if table == shipmentEvents && b.target.isVinterDB && b.options.RowCount >= minLargeRowCount {
-		return listChangeSources(ctx, dsns, name)
+	if table == shipmentEvents && b.oldRows != nil {
+		return listChangeSources(ctx, dsns, name, b.oldRows.height+1)
 	}
-	for _, condition := range b.listKeyRanges(table) {
+	if table == shipmentEvents && b.target.isVinterDB && b.options.RowCount >= minLargeRowCount {
+		return listChangeSources(ctx, dsns, name, 0)
+	}
+	conditions := b.listKeyRanges(table)
+	if b.oldRows != nil {
+		conditions = b.oldRows.listNewKeyRanges(table, b.runNumber, len(b.target.listDSNs()))
+	}
+	for _, condition := range conditions {
 		sources = append(sources, name+" WHERE "+condition)
 	}
 	return sources, nil
@@ -76,9 +83,10 @@ func (b *Benchmark) listRowSources(ctx context.Context, dsns []string, table tab
 
 // listChangeSources reads a table whose rows never change in the order of their insertion. In the order of a random key, each row that
 // a node has evicted would take a request to its archive.
-func listChangeSources(ctx context.Context, dsns []string, name string) (sources []string, _ error) {
+// A firstHeight of 0 stands for the table's creation.
+func listChangeSources(ctx context.Context, dsns []string, name string, firstHeight int64) (sources []string, _ error) {
 	const partCount = 8 * scanSplitCount
-	firstHeight, lastHeight := int64(1), int64(math.MaxInt64)
+	lastHeight := int64(math.MaxInt64)
 	for _, dsn := range dsns {
 		conn, err := dialForMaintenance(ctx, dsn)
 		if err != nil {
@@ -86,7 +94,9 @@ func listChangeSources(ctx context.Context, dsns []string, name string) (sources
 		}
 		// The history of an unused key has the operations on the table, such as its replacement by this run.
 		query := "SELECT COALESCE(MAX(ledger_height), 1), LEDGER_HEIGHT() FROM LEDGER_HISTORY('" + name + "', x'00000000000000000000000000000000') WHERE ledger_operation = 'create_table'"
-		_, err = conn.Query(query, func(row *sqlclient.Row) { firstHeight, lastHeight = row.Int(0), min(lastHeight, row.Int(1)) })
+		_, err = conn.Query(query, func(row *sqlclient.Row) {
+			firstHeight, lastHeight = max(firstHeight, row.Int(0)), min(lastHeight, row.Int(1))
+		})
 		if conn.Close(); err != nil {
 			return nil, err
 		}
@@ -171,6 +181,9 @@ func (b *Benchmark) summarizeRows(conn *sqlclient.Conn, table tableID, source st
 
 func (b *Benchmark) checkTradeTables(ctx context.Context, dsns []string) (checks Checks) {
 	actual, err := b.readContent(ctx, dsns)
+	if err == nil && b.oldRows != nil {
+		err = b.addOldRowChanges(ctx, dsns, &actual)
+	}
 	if err != nil {
 		checks.addResult("rows", err, "")
 		return checks

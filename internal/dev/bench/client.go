@@ -43,6 +43,8 @@ type client struct {
 	isInTransaction  bool
 	isOutcomeUnknown bool
 	values           []driver.Value
+	// accessesOldRow says that the current operation has drawn a row uniformly from all loaded ones.
+	accessesOldRow bool
 	// idempotencyKey is that of the current transaction, or empty.
 	idempotencyKey string
 	lastCommit     keyedCommit
@@ -130,7 +132,7 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 	var w write
 	needsDraw, isThrottled := true, !c.dropsRefusals || c.benchmark.options.Throttles
 	backoff := time.Millisecond
-	c.isOutcomeUnknown = false
+	c.isOutcomeUnknown, c.accessesOldRow = false, false
 	for !result.isRefused && !c.isOutcomeUnknown && schedule.getElapsed()-intendedStart < c.benchmark.options.Timeout && ctx.Err() == nil {
 		err := c.connect(ctx)
 		if err == nil && isThrottled {
@@ -193,7 +195,7 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 			backoff = min(2*backoff, maximumBackoff)
 		}
 	}
-	result.isOutcomeUnknown, result.end = c.isOutcomeUnknown, schedule.getElapsed()
+	result.isOutcomeUnknown, result.accessesOldRow, result.end = c.isOutcomeUnknown, c.accessesOldRow, schedule.getElapsed()
 	c.benchmark.recorder.recordOperation(&result)
 	return result.isSuccessful, nil
 }

@@ -22,7 +22,7 @@ import (
 // through a table, so they need no listener or credentials of their own.
 const (
 	messageTable   = tablePrefix + "messages"
-	messageVersion = 3
+	messageVersion = 4
 	// planMessageName is not a valid node name. A worker's result has the name of its node.
 	planMessageName     = "(plan)"
 	messageChunkBytes   = 256 << 10
@@ -57,7 +57,7 @@ func (t Target) findWorkerShare(nodeName string) (*workerShare, error) {
 
 // RunCoordinator is Run, except that the workers send the load.
 func (b *Benchmark) RunCoordinator(ctx context.Context) (*Report, error) {
-	if err := b.loadData(ctx); err != nil {
+	if err := b.LoadData(ctx); err != nil {
 		return nil, fmt.Errorf("load data: %w", err)
 	}
 	startTime, err := b.publishPlan(ctx)

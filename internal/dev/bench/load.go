@@ -36,8 +36,8 @@ func getLoadedID(group int64, s stage) int64 {
 	return id
 }
 
-// loadData creates or reuses the tables, loads the initial rows, and fills the model and the pools.
-func (b *Benchmark) loadData(ctx context.Context) error {
+// LoadData creates or reuses the tables, loads the initial rows, and fills the model and the pools.
+func (b *Benchmark) LoadData(ctx context.Context) error {
 	conn, err := dialForMaintenance(ctx, b.target.listDSNs()[0])
 	if err != nil {
 		return err
@@ -70,7 +70,7 @@ func (b *Benchmark) loadData(ctx context.Context) error {
 	if b.options.UseProduction { // Each party needs trades that it can read.
 		b.groupCount = max(b.groupCount, int64(len(b.target.parties)+1)*groupsPerTransaction)
 	}
-	if err := b.loadGroups(ctx); err != nil {
+	if err := b.loadGroups(ctx, b.firstGroup, b.groupCount); err != nil {
 		return err
 	}
 	b.fillPools()
@@ -149,6 +149,17 @@ func (b *Benchmark) reuseTables(ctx context.Context, conn *sqlclient.Conn) error
 		return err
 	}
 	b.groupCount = lastTrade / tradesPerGroup
+	if err := b.loadMissingGroups(ctx, conn); err != nil {
+		return err
+	}
+	if dsns, err = b.synchronizeReplicas(ctx); err != nil {
+		return err
+	}
+	if b.options.SkipsOldRows {
+		if b.oldRows, err = findOldRowBounds(conn, b.groupCount); err != nil {
+			return err
+		}
+	}
 	b.model.expected, err = b.readContent(ctx, dsns)
 	if err != nil {
 		return err
@@ -160,11 +171,28 @@ func (b *Benchmark) reuseTables(ctx context.Context, conn *sqlclient.Conn) error
 	return nil
 }
 
-// loadGroups inserts the groups from b.firstGroup to b.groupCount. Transaction n has the groups from n*groupsPerTransaction on.
-func (b *Benchmark) loadGroups(ctx context.Context) error {
-	return b.loadInParallel(ctx, b.firstGroup/groupsPerTransaction, b.groupCount/groupsPerTransaction+1, func(index int64, partyIndex int) (tables []tableRows) {
+// loadMissingGroups fills the gaps that an interrupted load has left below b.groupCount.
+func (b *Benchmark) loadMissingGroups(ctx context.Context, conn *sqlclient.Conn) error {
+	nextGroup := max(1, b.groupCount-(transactionsPerRound+1)*groupsPerTransaction)
+	var gaps [][2]int64
+	_, err := conn.Query("SELECT id FROM bench_asks WHERE id >= ? AND id < ? AND id % ? = 0 ORDER BY id", func(row *sqlclient.Row) {
+		group := row.Int(0) / tradesPerGroup
+		if group > nextGroup {
+			gaps = append(gaps, [2]int64{nextGroup, group - 1})
+		}
+		nextGroup = group + 1
+	}, nextGroup*tradesPerGroup, int64(1)<<runNumberShift, int64(tradesPerGroup))
+	for index := 0; index < len(gaps) && err == nil; index++ {
+		err = b.loadGroups(ctx, gaps[index][0], gaps[index][1])
+	}
+	return err
+}
+
+// loadGroups inserts the groups from firstGroup to lastGroup. Transaction n has the groups from n*groupsPerTransaction on.
+func (b *Benchmark) loadGroups(ctx context.Context, firstGroup, lastGroup int64) error {
+	return b.loadInParallel(ctx, firstGroup/groupsPerTransaction, lastGroup/groupsPerTransaction+1, func(index int64, partyIndex int) (tables []tableRows) {
 		first := index * groupsPerTransaction
-		for table, values := range b.generateGroups(max(first, b.firstGroup), min(first+groupsPerTransaction-1, b.groupCount), partyIndex) {
+		for table, values := range b.generateGroups(max(first, firstGroup), min(first+groupsPerTransaction-1, lastGroup), partyIndex) {
 			tables = append(tables, b.distributions.tables[table].describeRows(values))
 			b.model.addLoadedRows(tableID(table), tables[table])
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,9 +15,10 @@ import (
 )
 
 const (
-	loadConnectionCount = 24
-	maintenanceTimeout  = 5 * time.Minute
-	votePendingNumber   = 1644
+	// Only the last transactionsPerRound transactions of an interrupted load can have gaps.
+	transactionsPerRound = 8192
+	maintenanceTimeout   = 5 * time.Minute
+	votePendingNumber    = 1644
 )
 
 func dialForMaintenance(ctx context.Context, dsn string) (*sqlclient.Conn, error) {
@@ -87,11 +89,39 @@ func (r tableRows) formatInsert(rowCount int) string {
 	return fmt.Sprintf("INSERT INTO %s VALUES %s%s", r.target, placeholders, strings.Repeat(", "+placeholders, rowCount-1))
 }
 
-// loadInParallel commits the transactions with an index in [firstIndex, endIndex). Each is sent by the party whose index is its own
-// modulo the number of parties. generateRows gets both indexes.
+// loadInParallel commits the transactions with an index in [firstIndex, endIndex). With Options.UseProduction, each is sent by the party
+// whose index is its own modulo the number of parties. generateRows gets both indexes.
 func (b *Benchmark) loadInParallel(ctx context.Context, firstIndex, endIndex int64, generateRows func(index int64, partyIndex int) []tableRows) error {
+	var rowCount atomic.Int64
+	for roundStart := firstIndex; roundStart < endIndex; roundStart += transactionsPerRound {
+		startTime := time.Now()
+		rowCount.Store(0)
+		err := b.loadRound(ctx, roundStart, min(roundStart+transactionsPerRound, endIndex), func(index int64, partyIndex int) []tableRows {
+			b.progress.Printf("loading: %.1f%%, %.0f rows/s", 100*float64(index-firstIndex)/float64(endIndex-firstIndex), float64(rowCount.Load())/time.Since(startTime).Seconds())
+			tables := generateRows(index, partyIndex)
+			for _, rows := range tables {
+				rowCount.Add(int64(len(rows.values) / rows.columnCount))
+			}
+			return tables
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *Benchmark) loadRound(ctx context.Context, firstIndex, endIndex int64, generateRows func(index int64, partyIndex int) []tableRows) error {
 	partyCount := int64(len(b.target.parties))
-	connectionCount := (loadConnectionCount + partyCount - 1) / partyCount * partyCount
+	connectionCount := (int64(b.options.LoadConnectionCount) + partyCount - 1) / partyCount * partyCount
+	counterCount := int64(1) // One counter keeps the keys nearly ascending, and lets faster nodes load more.
+	if b.options.UseProduction {
+		counterCount = partyCount
+	}
+	nextIndexes := make([]atomic.Int64, counterCount)
+	for index := firstIndex; index < firstIndex+counterCount; index++ {
+		nextIndexes[index%counterCount].Store(index)
+	}
 	workers, ctx := errgroup.WithContext(ctx)
 	for start := firstIndex; start < min(firstIndex+connectionCount, endIndex); start++ {
 		workers.Go(func() error {
@@ -102,11 +132,14 @@ func (b *Benchmark) loadInParallel(ctx context.Context, firstIndex, endIndex int
 				return err
 			}
 			defer conn.Close()
-			for index := start; index < endIndex && ctx.Err() == nil; index += connectionCount {
+			for ctx.Err() == nil {
+				index := nextIndexes[start%counterCount].Add(counterCount) - counterCount
+				if index >= endIndex {
+					break
+				}
 				if err := commitLoadedRows(ctx, conn, generateRows(index, partyIndex)); err != nil {
 					return err
 				}
-				b.progress.Printf("loading: %d%%", 100*(index-firstIndex)/(endIndex-firstIndex))
 			}
 			return ctx.Err()
 		})

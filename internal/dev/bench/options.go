@@ -31,6 +31,10 @@ type Options struct {
 	TPCCScale tpcc.Scale
 	// ReuseData keeps the tables of an earlier run and loads only the rows that are missing.
 	ReuseData bool
+	// SkipsOldRows makes a run on reused tables read and check only the rows that it has inserted or changed.
+	SkipsOldRows bool
+	// LoadConnectionCount connections load the rows.
+	LoadConnectionCount int
 	// UseConstraints adds policies, foreign keys and unique keys to the trade tables, and an idempotency key to every write.
 	UseConstraints bool
 	// UseProduction makes the terms of offers and contracts confidential, and adds four rules across rows. It implies UseConstraints.
@@ -72,7 +76,7 @@ func NewOptions(workload Workload) Options {
 	options := Options{
 		Workload: workload, RowCount: 100_000, PriceCount: 2000, AccountCount: 10_000, ConnectionCount: 64,
 		StepDuration: 10 * time.Second, Warmup: 2 * time.Second, Timeout: 10 * time.Second, ReceiptSampleSize: 20_000,
-		ExtraConnectionsPerParty: 6, ThreadCount: min((runtime.GOMAXPROCS(0)+1)/2, 12), TPCCScale: tpcc.NewScale(0),
+		LoadConnectionCount: 24, ExtraConnectionsPerParty: 6, ThreadCount: min((runtime.GOMAXPROCS(0)+1)/2, 12), TPCCScale: tpcc.NewScale(0),
 	}
 	if workload == HotPrices {
 		options.LockingClientsPerParty = 2
@@ -96,6 +100,9 @@ func (o *Options) validate() error {
 	if o.Workload == TPCC && (o.UseConstraints || o.LockingClientsPerParty > 0 || len(o.ExtraRates) > 0) {
 		problems = append(problems, errors.New("workload=tpcc cannot be combined with constraints, production, locking-clients or extra, which use the trade tables"))
 	}
+	if o.SkipsOldRows && (!o.ReuseData || o.Workload != Trade || o.UseProduction) {
+		problems = append(problems, errors.New("skip-old-rows needs reuse-data and workload=trade, and cannot be combined with production"))
+	}
 	requireRange("warehouses", o.TPCCScale.WarehouseCount, 0, 1000)
 	requireRange("items", o.TPCCScale.ItemCount, 1, 100_000)
 	requireRange("customers", o.TPCCScale.CustomersPerDistrict, 1, 3000)
@@ -103,6 +110,7 @@ func (o *Options) validate() error {
 	requireRange("prices", int64(o.PriceCount), 1, 1e6)
 	requireRange("accounts", int64(o.AccountCount), 2, 1e6)
 	requireRange("connections", int64(o.ConnectionCount), 1, 1e5)
+	requireRange("load-connections", int64(o.LoadConnectionCount), 1, 1000)
 	requireRange("threads", int64(o.ThreadCount), 1, 1000)
 	requireRange("locking-clients", int64(o.LockingClientsPerParty), 0, 1000)
 	requireRange("receipt-sample", int64(o.ReceiptSampleSize), 1, 1e7)

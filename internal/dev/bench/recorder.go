@@ -37,6 +37,7 @@ type operationResult struct {
 	partyIndex                                int
 	intendedStart, end                        time.Duration
 	isSuccessful, isOutcomeUnknown, isRefused bool
+	accessesOldRow                            bool
 	abortCount, emptyCount, errorCount        int64
 }
 
@@ -82,11 +83,12 @@ func (a *accumulator) getStatistics(name string, duration time.Duration) Statist
 }
 
 type stepAccumulators struct {
-	writes, reads  accumulator
-	kinds          [operationKindCount]accumulator
-	writesByParty  []accumulator
-	lockingByParty []accumulator
-	lagByVerifier  []latencyHistogram
+	writes, reads           accumulator
+	recentWrites, oldWrites accumulator
+	kinds                   [operationKindCount]accumulator
+	writesByParty           []accumulator
+	lockingByParty          []accumulator
+	lagByVerifier           []latencyHistogram
 }
 
 // visitAccumulators calls visit for each accumulator to which result belongs.
@@ -97,6 +99,11 @@ func (s *stepAccumulators) visitAccumulators(result *operationResult, visit func
 		return
 	}
 	visit(&s.writes)
+	if result.accessesOldRow {
+		visit(&s.oldWrites)
+	} else {
+		visit(&s.recentWrites)
+	}
 	visit(&s.writesByParty[result.partyIndex])
 	if result.kind == lockAndAddStock || result.kind == readAndAddStock {
 		visit(&s.lockingByParty[result.partyIndex])

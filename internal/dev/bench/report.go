@@ -44,6 +44,9 @@ type StepReport struct {
 	DurationSeconds float64    `json:"duration_seconds"`
 	Writes          Statistics `json:"writes"`
 	Reads           Statistics `json:"reads"`
+	// OldRowWrites are the writes that drew a row uniformly from all loaded ones, and RecentRowWrites the others.
+	OldRowWrites    Statistics `json:"old_row_writes,omitzero"`
+	RecentRowWrites Statistics `json:"recent_row_writes,omitzero"`
 	// Lag holds, for each percentile, the highest countersignature lag of any verifier.
 	Lag *Percentiles `json:"countersignature_lag_ms,omitempty"`
 	// QuorumLagP99Milliseconds is the highest p99 among the fastest verifiers that form the genesis file's quorum, or 0 if too few have one.
@@ -172,6 +175,10 @@ func (b *Benchmark) buildStepReport(step int, start, end usageSample) StepReport
 		DurationSeconds: duration.Seconds(),
 		Writes:          accumulators.writes.getStatistics("writes", duration),
 		Reads:           accumulators.reads.getStatistics("reads", duration),
+	}
+	if accumulators.oldWrites.counts != (Counts{}) {
+		report.OldRowWrites = accumulators.oldWrites.getStatistics("old_row_writes", duration)
+		report.RecentRowWrites = accumulators.recentWrites.getStatistics("recent_row_writes", duration)
 	}
 	for kind, accumulator := range accumulators.kinds {
 		if accumulator.counts != (Counts{}) {

@@ -58,7 +58,7 @@ func (s *StepReport) writeText(table io.Writer) {
 		}
 	}
 	fmt.Fprint(table, "  Operation\tPer second\tp50 ms\tp99 ms\tp99.9 ms\tAborts\tErrors\tTimed out\tUnknown\n")
-	for _, statistics := range append([]Statistics{s.Writes, s.Reads}, s.Operations...) {
+	for _, statistics := range append([]Statistics{s.Writes, s.RecentRowWrites, s.OldRowWrites, s.Reads}, s.Operations...) {
 		if statistics.Counts != (Counts{}) {
 			fmt.Fprintf(table, "  %s\t%.0f\t%.2f\t%.2f\t%.2f\t%.2f%%\t%d\t%d\t%d\n", statistics.Name, statistics.PerSecond,
 				statistics.Latency.P50, statistics.Latency.P99, statistics.Latency.P999, 100*statistics.AbortRate,

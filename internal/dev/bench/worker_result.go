@@ -73,6 +73,8 @@ func (r *recorder) listMeasurements() (counts []*Counts, histograms []*latencyHi
 		step := &r.steps[stepIndex]
 		addAccumulator(&step.writes)
 		addAccumulator(&step.reads)
+		addAccumulator(&step.recentWrites)
+		addAccumulator(&step.oldWrites)
 		for kind := range step.kinds {
 			addAccumulator(&step.kinds[kind])
 		}

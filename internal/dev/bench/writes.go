@@ -92,6 +92,7 @@ func (g *generator) drawWriteKind(workload Workload) operationKind {
 
 // drawLoadedGroup is uniform over the groups that the party can read.
 func (c *client) drawLoadedGroup() int64 {
+	c.accessesOldRow = true
 	for {
 		if group := 1 + c.random.Int64N(c.benchmark.groupCount); c.canReadGroup(group) {
 			return group
