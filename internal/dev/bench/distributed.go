@@ -100,7 +100,7 @@ func (b *Benchmark) publishPlan(ctx context.Context) (startTime time.Time, _ err
 		return startTime, err
 	}
 	startTime = time.Now().Add(workerStartDelay)
-	return startTime, writeMessage(ctx, conn, planMessageName, runPlan{b.options, b.firstGroup, b.groupCount, b.runNumber, startTime})
+	return startTime, writeMessage(ctx, b.target.parties[0].dsns, 0, planMessageName, runPlan{b.options, b.firstGroup, b.groupCount, b.runNumber, startTime})
 }
 
 // RunWorker waits for a coordinator's plan and sends the load of the replica node nodeName. Of its own
@@ -128,14 +128,9 @@ func (b *Benchmark) RunWorker(ctx context.Context, nodeName string) (report *Rep
 	if err != nil {
 		return nil, err
 	}
-	conn, err := dialForMaintenance(ctx, dsns[b.share.nodeIndex%len(dsns)])
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
 	report = b.buildReport(len(clients), usageSamples)
 	b.checkAnswers(&report.Checks)
-	return report, writeMessage(ctx, conn, nodeName, b.buildWorkerResult(startTime, usageSamples))
+	return report, writeMessage(ctx, dsns, b.share.nodeIndex, nodeName, b.buildWorkerResult(startTime, usageSamples))
 }
 
 func (b *Benchmark) adoptPlan(ctx context.Context) (startTime time.Time, _ error) {
@@ -161,7 +156,9 @@ func (b *Benchmark) adoptPlan(ctx context.Context) (startTime time.Time, _ error
 }
 
 // writeMessage commits the chunks in order, so a message is complete once the one without remaining bytes exists.
-func writeMessage(ctx context.Context, conn *sqlclient.Conn, name string, message any) error {
+func writeMessage(ctx context.Context, dsns []string, dsnIndex int, name string, message any) error {
+	conn := &failoverConnection{dsns: dsns, dsnIndex: dsnIndex}
+	defer conn.close()
 	var encoded bytes.Buffer
 	if err := gob.NewEncoder(&encoded).Encode(message); err != nil {
 		return err
@@ -170,7 +167,7 @@ func writeMessage(ctx context.Context, conn *sqlclient.Conn, name string, messag
 	remainingBytes := int64(len(content))
 	for chunk := range slices.Chunk(content, messageChunkBytes) {
 		remainingBytes -= int64(len(chunk))
-		err := commitWithRetries(ctx, conn, func() error {
+		err := conn.commitWithRetries(ctx, func(conn *sqlclient.Conn) error {
 			_, err := conn.Exec("INSERT INTO "+messageTable+" VALUES (?, ?, ?)", name, remainingBytes, chunk)
 			return err
 		})

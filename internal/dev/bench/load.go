@@ -133,8 +133,7 @@ func (b *Benchmark) reuseTables(ctx context.Context, conn *sqlclient.Conn) error
 		}
 		return id, err
 	}
-	dsns, err := b.synchronizeReplicas(ctx)
-	if err != nil {
+	if _, err := b.synchronizeReplicas(ctx); err != nil {
 		return err
 	}
 	for table := range shipmentEvents {
@@ -152,7 +151,8 @@ func (b *Benchmark) reuseTables(ctx context.Context, conn *sqlclient.Conn) error
 	if err := b.loadMissingGroups(ctx, conn); err != nil {
 		return err
 	}
-	if dsns, err = b.synchronizeReplicas(ctx); err != nil {
+	dsns, err := b.synchronizeReplicas(ctx)
+	if err != nil {
 		return err
 	}
 	if b.options.SkipsOldRows {

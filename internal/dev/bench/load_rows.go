@@ -126,18 +126,14 @@ func (b *Benchmark) loadRound(ctx context.Context, firstIndex, endIndex int64, g
 	for start := firstIndex; start < min(firstIndex+connectionCount, endIndex); start++ {
 		workers.Go(func() error {
 			partyIndex := int(start % partyCount)
-			dsns := b.target.parties[partyIndex].dsns
-			conn, err := dialForMaintenance(ctx, dsns[int(start/partyCount)%len(dsns)])
-			if err != nil {
-				return err
-			}
-			defer conn.Close()
+			conn := &failoverConnection{dsns: b.target.parties[partyIndex].dsns, dsnIndex: int(start / partyCount)}
+			defer conn.close()
 			for ctx.Err() == nil {
 				index := nextIndexes[start%counterCount].Add(counterCount) - counterCount
 				if index >= endIndex {
 					break
 				}
-				if err := commitLoadedRows(ctx, conn, generateRows(index, partyIndex)); err != nil {
+				if err := conn.commitRows(ctx, generateRows(index, partyIndex)); err != nil {
 					return err
 				}
 			}
@@ -147,8 +143,22 @@ func (b *Benchmark) loadRound(ctx context.Context, firstIndex, endIndex int64, g
 	return workers.Wait()
 }
 
-func commitLoadedRows(ctx context.Context, conn *sqlclient.Conn, tables []tableRows) error {
-	return commitWithRetries(ctx, conn, func() error {
+// failoverConnection moves to the next of dsns when its node is unavailable.
+type failoverConnection struct {
+	dsns     []string
+	dsnIndex int
+	conn     *sqlclient.Conn
+}
+
+func (p *failoverConnection) close() {
+	if p.conn != nil {
+		p.conn.Close()
+		p.conn = nil
+	}
+}
+
+func (p *failoverConnection) commitRows(ctx context.Context, tables []tableRows) error {
+	return p.commitWithRetries(ctx, func(conn *sqlclient.Conn) error {
 		for _, rows := range tables {
 			if err := insertRows(conn, rows); err != nil {
 				return err
@@ -159,25 +169,37 @@ func commitLoadedRows(ctx context.Context, conn *sqlclient.Conn, tables []tableR
 }
 
 // commitWithRetries calls executeStatements in a transaction, which it repeats for maintenanceTimeout while nothing was committed.
-func commitWithRetries(ctx context.Context, conn *sqlclient.Conn, executeStatements func() error) error {
-	for deadline := time.Now().Add(maintenanceTimeout); ; {
-		_, err := conn.Exec("BEGIN")
-		if err == nil {
-			err = executeStatements()
+func (p *failoverConnection) commitWithRetries(ctx context.Context, executeStatements func(*sqlclient.Conn) error) error {
+	for deadline := time.Now().Add(maintenanceTimeout); ; time.Sleep(maximumBackoff) {
+		err := p.attemptCommit(ctx, executeStatements)
+		if err == nil || time.Now().After(deadline) || ctx.Err() != nil {
+			return err
 		}
-		if err == nil {
-			if _, err = conn.Exec("COMMIT"); err == nil {
-				return nil
+		switch class := sqlclient.ClassifyError(err); {
+		case class != sqlclient.Conflict && class != sqlclient.Unavailable && class != sqlclient.Overloaded:
+			return err
+		case p.conn == nil || class == sqlclient.Unavailable && len(p.dsns) > 1:
+			p.close()
+			p.dsnIndex++
+		default:
+			if _, err := p.conn.Exec("ROLLBACK"); err != nil {
+				return err
 			}
 		}
-		class := sqlclient.ClassifyError(err)
-		isRetryable := class == sqlclient.Conflict || class == sqlclient.Unavailable || class == sqlclient.Overloaded
-		if !isRetryable || time.Now().After(deadline) || ctx.Err() != nil {
-			return err
-		}
-		if _, err := conn.Exec("ROLLBACK"); err != nil {
-			return err
-		}
-		time.Sleep(maximumBackoff)
 	}
+}
+
+func (p *failoverConnection) attemptCommit(ctx context.Context, executeStatements func(*sqlclient.Conn) error) (err error) {
+	if p.conn == nil {
+		if p.conn, err = dialForMaintenance(ctx, p.dsns[p.dsnIndex%len(p.dsns)]); err != nil {
+			return err
+		}
+	}
+	if _, err = p.conn.Exec("BEGIN"); err == nil {
+		err = executeStatements(p.conn)
+	}
+	if err == nil {
+		_, err = p.conn.Exec("COMMIT")
+	}
+	return err
 }
