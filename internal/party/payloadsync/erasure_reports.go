@@ -14,7 +14,7 @@ import (
 )
 
 // ErasureService lets verifiers tell a log node, which has no state, what they have erased. It erases a payload once a quorum of the
-// parties has reported it. The request is the result of EncodeRequest. The reply has a byte per payload, which is 1 if the node still has it.
+// parties has reported it. The request is the result of EncodeRequest. The reply has a byte per payload, which is 1 if the node has or may yet get it.
 const ErasureService = "payload-erasures/1"
 
 const (
@@ -52,63 +52,61 @@ func (queue *reportQueue) takeReferences() (references []payload.Reference) {
 	return references
 }
 
-// report is one request to one log node, which is repeated for the payloads that remain.
+// report is one request. It is repeated to all log nodes for the payloads that any of them may have, because they copy from each other.
 type report struct {
-	node       proof.NodeID
-	references []payload.Reference
-	startTime  time.Time
+	references          []payload.Reference
+	startTime, nextTime time.Time
 }
 
 // reportErasures runs on a verifier. A report that is lost in a restart leaves the payload to the other verifiers, or to LogRetention.
 func (keeper *Keeper) reportErasures(ctx context.Context) error {
-	var reports []report
-	for delay := minReportDelay; ; delay = min(2*delay, maxReportDelay) {
-		var retry <-chan time.Time
-		if len(reports) > 0 {
-			retry = time.After(delay)
+	for reports := []*report(nil); ; {
+		if len(reports) == 0 {
+			select {
+			case <-ctx.Done():
+				return ctx.Err()
+			case <-keeper.reports.added:
+			}
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-retry:
-		case <-keeper.reports.added:
-			delay = minReportDelay / 2
-		}
-		logNodes := keeper.ledger.Membership().Latest().LogNodes
 		for references := keeper.reports.takeReferences(); len(references) > 0; {
 			count := countRequestable(references)
-			for _, peer := range logNodes {
-				reports = append(reports, report{peer.ID, slices.Clone(references[:count]), time.Now()})
-			}
-			references = references[count:]
+			reports, references = append(reports, &report{references: references[:count], startTime: time.Now()}), references[count:]
 		}
-		var calls sync.WaitGroup
-		for _, peer := range logNodes {
-			calls.Go(func() { keeper.sendReports(ctx, peer, reports) })
-		}
-		calls.Wait()
-		reports = slices.DeleteFunc(reports, func(sent report) bool {
-			return len(sent.references) == 0 || time.Since(sent.startTime) > reportLifetime
-		})
+		keeper.sendReports(ctx, slices.DeleteFunc(slices.Clone(reports), func(waiting *report) bool { return time.Now().Before(waiting.nextTime) }))
+		reports = slices.DeleteFunc(reports, func(sent *report) bool { return len(sent.references) == 0 || time.Since(sent.startTime) > reportLifetime })
 		if err := notify.Sleep(ctx, minReportDelay); err != nil {
 			return err
 		}
 	}
 }
 
-// sendReports removes from the reports for peer the payloads that it no longer has. After a failure they stay.
-func (keeper *Keeper) sendReports(ctx context.Context, peer proof.Node, reports []report) {
-	var own []*report
-	for index := range reports {
-		if reports[index].node == peer.ID {
-			own = append(own, &reports[index])
-		}
-	}
-	if len(own) == 0 {
+// sendReports removes from reports the payloads that every log node denies having, and schedules the others.
+func (keeper *Keeper) sendReports(ctx context.Context, reports []*report) {
+	if len(reports) == 0 {
 		return
 	}
+	logNodes := keeper.ledger.Membership().Latest().LogNodes
+	replies := make([][][]byte, len(logNodes))
+	var calls sync.WaitGroup
+	for index, peer := range logNodes {
+		calls.Go(func() { replies[index] = keeper.exchangeReports(ctx, peer, reports) })
+	}
+	calls.Wait()
+	for number, sent := range reports {
+		var remaining []payload.Reference
+		for index, reference := range sent.references {
+			if slices.ContainsFunc(replies, func(received [][]byte) bool { return len(received) <= number || received[number][index] != 0 }) {
+				remaining = append(remaining, reference)
+			}
+		}
+		sent.references, sent.nextTime = remaining, time.Now().Add(min(time.Since(sent.startTime), maxReportDelay))
+	}
+}
+
+// exchangeReports returns the replies of peer up to the first failure.
+func (keeper *Keeper) exchangeReports(ctx context.Context, peer proof.Node, reports []*report) (replies [][]byte) {
 	_ = keeper.runtime.Endpoint.Call(ctx, peer, ErasureService, func(_ context.Context, conn *transport.Conn) error {
-		for _, sent := range own {
+		for _, sent := range reports {
 			if err := conn.Send(frameRequest, EncodeRequest(sent.references)); err != nil {
 				return err
 			}
@@ -116,16 +114,11 @@ func (keeper *Keeper) sendReports(ctx context.Context, peer proof.Node, reports 
 			if err != nil || len(reply) != len(sent.references) {
 				return err
 			}
-			var remaining []payload.Reference
-			for index, reference := range sent.references {
-				if reply[index] != 0 {
-					remaining = append(remaining, reference)
-				}
-			}
-			sent.references = remaining
+			replies = append(replies, reply)
 		}
 		return nil
 	})
+	return replies
 }
 
 // reportTally has the parties that have reported each payload to a log node.
@@ -173,8 +166,11 @@ func (keeper *Keeper) serveErasureReports(ctx context.Context, conn *transport.C
 		}
 		var erased []payload.Reference
 		reply, membership := make([]byte, len(references)), keeper.ledger.Membership().Latest()
+		nextPosition := keeper.findNextPosition()
 		for index, reference := range references {
-			if _, state := keeper.Read(reference, nil); state != payload.StatePresent {
+			if _, state := keeper.Read(reference, nil); reference.Position >= nextPosition {
+				reply[index] = 1
+			} else if state != payload.StatePresent && !keeper.IsAwaited(reference) {
 				continue
 			} else if keeper.tally.addReport(membership, conn.Peer().Party, reference) {
 				erased = append(erased, reference)
@@ -201,4 +197,13 @@ func (keeper *Keeper) eraseReported(ctx context.Context, references []payload.Re
 	lastHeight, err := keeper.ledger.FindHeightByPosition(references[len(references)-1].Position) // They are sorted now.
 	keeper.ledger.EvictCachedBatches(lastHeight)
 	return err
+}
+
+// findNextPosition returns the position that follows the committed batches in the store, or 0 if that is unknown.
+func (keeper *Keeper) findNextPosition() proof.Position {
+	header, err := keeper.ledger.ReadHeader(min(keeper.Height(), keeper.ledger.CommittedHeight()))
+	if err != nil {
+		return 0
+	}
+	return header.NextPosition()
 }

@@ -145,6 +145,18 @@ func (store *Store) appendMissing(missing []Missing, first payloadID, lastHeight
 	return missing, payloadID{}
 }
 
+// IsAwaited reports whether a payload has a slot in StateMissing.
+func (store *Store) IsAwaited(reference Reference) bool {
+	store.indexMutex.RLock()
+	defer store.indexMutex.RUnlock()
+	segment := store.findOpenSegment(reference.Position)
+	if segment == nil {
+		return false
+	}
+	index, found := segment.findSlot(reference.getID())
+	return found && segment.slots[index].Reference == reference && segment.slots[index].state == StateMissing
+}
+
 // IsComplete reports whether the store has reached height, and no payload up to it is missing.
 func (store *Store) IsComplete(height proof.Height) bool {
 	return store.Height() >= height && len(store.ListMissing(Reference{}, height, 1)) == 0
