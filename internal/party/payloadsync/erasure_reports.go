@@ -73,7 +73,9 @@ func (keeper *Keeper) reportErasures(ctx context.Context) error {
 			reports, references = append(reports, &report{references: references[:count], startTime: time.Now()}), references[count:]
 		}
 		keeper.sendReports(ctx, slices.DeleteFunc(slices.Clone(reports), func(waiting *report) bool { return time.Now().Before(waiting.nextTime) }))
-		reports = slices.DeleteFunc(reports, func(sent *report) bool { return len(sent.references) == 0 || time.Since(sent.startTime) > reportLifetime })
+		reports = slices.DeleteFunc(reports, func(sent *report) bool {
+			return len(sent.references) == 0 || time.Since(sent.startTime) > reportLifetime
+		})
 		if err := notify.Sleep(ctx, minReportDelay); err != nil {
 			return err
 		}
