@@ -78,6 +78,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [cold-reads](cold-reads.md) | Prefetching and speculation against serial disk reads |
 | | [cold-state](cold-state.md) | Witnesses, frames and index runs for state in an object store |
 | | [cold-scans](cold-scans.md) | Schema jobs and scans in version order |
+| | [join-from-a-base](join-from-a-base.md) | The inventory, and how a verifier or a new party joins without copying history |
 | | [cold-versions](cold-versions.md) | Versions in shared objects, the local limit, and what 2 billion rows still need |
 | | [base-runs](base-runs.md) | Index runs that every party builds alike |
 | | [bulk-load](bulk-load.md) | What bounds a load, and what each change gained |

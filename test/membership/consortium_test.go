@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -52,6 +53,11 @@ func newConsortium(t *testing.T, partyCount int) *consortium {
 
 // foundConsortium starts a network whose first party has two replica nodes.
 func foundConsortium(t *testing.T, parties, logNodes []string) *consortium {
+	return foundWithSettings(t, parties, logNodes, func(*consortium, string) {})
+}
+
+// foundWithSettings calls configureNode before each node's first start, and passes genesisArguments to "genesis create".
+func foundWithSettings(t *testing.T, parties, logNodes []string, configureNode func(c *consortium, name string), genesisArguments ...string) *consortium {
 	c := newConsortium(t, len(parties))
 	var descriptors []string
 	for index, name := range parties {
@@ -61,11 +67,14 @@ func foundConsortium(t *testing.T, parties, logNodes []string) *consortium {
 		descriptors = append(descriptors, c.initLogNode(name))
 	}
 	var summary governance.GenesisSummary
-	c.runForJSON(&summary, append([]string{"genesis", "create", "--name", "test", "--output", c.getGenesisPath()}, descriptors...)...)
+	c.runForJSON(&summary, slices.Concat([]string{"genesis", "create", "--name", "test", "--output", c.getGenesisPath()}, genesisArguments, descriptors)...)
 	var names []string
 	for _, descriptor := range descriptors {
 		c.run("genesis", "show", c.getGenesisPath(), "--descriptor", descriptor, "--expect", summary.Fingerprint.String())
 		names = append(names, c.receiveGenesis(descriptor)...)
+	}
+	for _, name := range names {
+		configureNode(c, name)
 	}
 	c.startNodes(names...)
 	c.execute(names[0], "CREATE TABLE events (id BIGINT PRIMARY KEY, note LONGTEXT)")

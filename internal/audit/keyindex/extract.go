@@ -63,6 +63,7 @@ func (storage *storage) buildRun(ctx context.Context, previousHeight proof.Heigh
 	if err := cmp.Or(beforeErr, afterErr); err != nil {
 		return nil, err
 	}
+	initialBackfills := slices.Clone(next.backfills)
 	extractor := extractor{
 		sorter: &sorter{storage: storage, firstHeight: previousHeight + 1, lastHeight: next.height, sections: map[keyrun.SectionID]*unsortedSection{}},
 		store:  storage.Store, rules: rules, before: before, after: after,
@@ -75,7 +76,11 @@ func (storage *storage) buildRun(ctx context.Context, previousHeight proof.Heigh
 		}
 	}
 	next.backfills, next.baseRuns = extractor.backfills, extractor.baseRuns
-	return extractor.finish(ctx)
+	built, err := extractor.finish(ctx)
+	if err == nil {
+		built.initialBackfills = initialBackfills
+	}
+	return built, err
 }
 
 // getDefinitions returns the secondary indexes of a table, initially those before the interval.

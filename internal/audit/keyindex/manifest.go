@@ -55,14 +55,27 @@ func (storage *storage) writeManifest(previous, next manifest) error {
 	return nil
 }
 
-func (manifest manifest) encode() []byte {
-	buffer := canon.AppendUvarint(canon.AppendUvarint(nil, manifest.height), manifest.intervalCount)
-	buffer = canon.AppendCount(buffer, len(manifest.backfills))
-	for _, job := range manifest.backfills {
+func appendBackfills(buffer []byte, backfills []backfill) []byte {
+	buffer = canon.AppendCount(buffer, len(backfills))
+	for _, job := range backfills {
 		for _, field := range []uint64{uint64(job.Table), uint64(job.Index), uint64(job.next), uint64(job.end)} {
 			buffer = canon.AppendUvarint(buffer, field)
 		}
 	}
+	return buffer
+}
+
+func readBackfills(reader *canon.Reader) (backfills []backfill) {
+	for range reader.ReadCount(4) {
+		id := keyrun.SectionID{Table: table.ID(reader.ReadUvarint()), Index: table.IndexID(reader.ReadUvarint32())}
+		backfills = append(backfills, backfill{id, proof.VersionIndex(reader.ReadUvarint()), proof.VersionIndex(reader.ReadUvarint())})
+	}
+	return backfills
+}
+
+func (manifest manifest) encode() []byte {
+	buffer := canon.AppendUvarint(canon.AppendUvarint(nil, manifest.height), manifest.intervalCount)
+	buffer = appendBackfills(buffer, manifest.backfills)
 	buffer = canon.AppendCount(buffer, len(manifest.levels))
 	for level, runs := range manifest.levels {
 		buffer = canon.AppendCount(buffer, len(runs))
@@ -77,6 +90,9 @@ func (manifest manifest) encode() []byte {
 	}
 	if len(manifest.baseRuns) > 0 {
 		buffer = keyrun.AppendBaseRuns(buffer, manifest.baseRuns)
+		for _, run := range manifest.listRuns() {
+			buffer = appendBackfills(buffer, run.initialBackfills)
+		}
 	}
 	return buffer
 }
@@ -94,10 +110,7 @@ func (run *run) append(buffer []byte) []byte {
 func (storage *storage) decodeManifest(encoded []byte) (manifest, error) {
 	reader := canon.NewReader(encoded)
 	decoded := manifest{&layout{height: proof.Height(reader.ReadUvarint()), intervalCount: reader.ReadUvarint()}, map[int]*run{}}
-	for range reader.ReadCount(4) {
-		id := keyrun.SectionID{Table: table.ID(reader.ReadUvarint()), Index: table.IndexID(reader.ReadUvarint32())}
-		decoded.backfills = append(decoded.backfills, backfill{id, proof.VersionIndex(reader.ReadUvarint()), proof.VersionIndex(reader.ReadUvarint())})
-	}
+	decoded.backfills = readBackfills(&reader)
 	decoded.levels = make([][]*run, reader.ReadCount(2))
 	for level := range decoded.levels {
 		for range reader.ReadCount(5) {
@@ -109,6 +122,14 @@ func (storage *storage) decodeManifest(encoded []byte) (manifest, error) {
 	}
 	if reader.Remaining() > 0 {
 		decoded.baseRuns = keyrun.ReadBaseRuns(&reader)
+	}
+	for runs := decoded.listRuns(); len(runs) > 0 && reader.Remaining() > 0; runs = runs[1:] {
+		runs[0].initialBackfills = readBackfills(&reader)
+	}
+	for level, output := range decoded.mergeOutputs {
+		if inputs := decoded.getMergeInputs(level); inputs != nil {
+			output.initialBackfills = inputs[0].initialBackfills
+		}
 	}
 	if err := reader.Finish(); err != nil {
 		return manifest{}, fmt.Errorf("%w: %s: %w", ErrCorrupt, storage.getManifestPath(), err)

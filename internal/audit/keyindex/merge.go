@@ -48,6 +48,7 @@ func (storage *storage) mergeRuns(ctx context.Context, inputs []*run) (*run, err
 	}
 	slices.SortFunc(ids, keyrun.SectionID.Compare)
 	writer := storage.newRunWriter()
+	writer.run.initialBackfills = inputs[0].initialBackfills
 	for _, id := range slices.Compact(ids) {
 		if err := mergeSection(ctx, writer, inputs, id); err != nil {
 			writer.err = err

@@ -38,6 +38,8 @@ type run struct {
 	keyrun.Run
 	sections []keyrun.Section
 	roots    []extent // The root record of each section that has blocks.
+	// initialBackfills are those before the first interval. A manifest has them only if it has base runs.
+	initialBackfills []backfill
 
 	storage    *storage
 	content    []byte

@@ -42,6 +42,7 @@ func (partyNode *Node) registerBaseRunMetrics() {
 	runtime, store := partyNode.runtime, partyNode.State
 	runtime.RegisterGauge("boundaries", "Bases that have ended.", func() float64 { return float64(store.Snapshot().VersionCount(catalog.BasesID)) })
 	runtime.RegisterGauge("base_runs", "Base runs that this node's indexes read.", func() float64 { return float64(len(store.BaseRuns().ListActive())) })
+	runtime.RegisterGauge("inventory_height", "Boundary from which a replacement of this verifier would join.", func() float64 { return float64(partyNode.inventoryHeight.Load()) })
 	runtime.RegisterGauge("bases_in_runs", "Bases whose index entries this node reads from base runs.", func() float64 {
 		return float64(keyrun.CountBases(store.BaseRuns().ListActive()))
 	})

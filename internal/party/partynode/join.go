@@ -47,7 +47,9 @@ func (partyNode *Node) lacksManyVersions(point *ledger.JoinPoint, localCount uin
 func (partyNode *Node) openLedger(ctx context.Context) (*ledger.Store, error) {
 	options := partyNode.getLedgerOptions()
 	store, err := ledger.Open(options)
-	if err != nil || store.Height() > 0 || !partyNode.prunesHistory() {
+	if err == nil && store.Height() == 0 && partyNode.usesInventory() {
+		return partyNode.adoptLedger(ctx, store)
+	} else if err != nil || store.Height() > 0 || !partyNode.prunesHistory() {
 		return store, err
 	}
 	point, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime)
@@ -113,7 +115,7 @@ func (partyNode *Node) joinStateWhenPossible(ctx context.Context) error {
 	}
 }
 
-// joinState returns node.ErrRestart once installJoinedState can replace the open state.
+// joinState is finishJoin for a pruned state.
 func (partyNode *Node) joinState(ctx context.Context) error {
 	runtime, start := partyNode.runtime, time.Now()
 	statement, err := verifierclient.FetchQuorumStatement(ctx, runtime, partyNode.Ledger)
@@ -128,10 +130,16 @@ func (partyNode *Node) joinState(ctx context.Context) error {
 	if err := partyNode.getCopyingClient().Join(ctx, options, statesync.NewTarget(statement.Statement)); err != nil {
 		return errors.New(err.Error()) // No cause concerns the open state.
 	}
-	if err := durable.RenameDirectory(runtime.FS, options.Directory, runtime.GetDataPath(joinedStateDirectoryName)); err != nil {
+	return partyNode.finishJoin(fmt.Sprintf("installed a verified snapshot of the live rows at height %d", statement.LastHeight), start)
+}
+
+// finishJoin returns node.ErrRestart once installJoinedState can replace the open state.
+func (partyNode *Node) finishJoin(summary string, start time.Time) error {
+	runtime := partyNode.runtime
+	if err := durable.RenameDirectory(runtime.FS, runtime.GetDataPath(joiningStateDirectoryName), runtime.GetDataPath(joinedStateDirectoryName)); err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: installed a verified snapshot of the live rows at height %d in %.1f s", node.ErrRestart, statement.LastHeight, time.Since(start).Seconds())
+	return fmt.Errorf("%w: %s in %.1f s", node.ErrRestart, summary, time.Since(start).Seconds())
 }
 
 func (partyNode *Node) installJoinedState() error {

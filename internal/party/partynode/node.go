@@ -43,6 +43,8 @@ type Options struct {
 	DiscardAbove func(height proof.Height) error
 	// FindMaxTransferHeight, if set, limits the heights that the node copies instead of replaying.
 	FindMaxTransferHeight func(ctx context.Context, runtime *node.Runtime, store *ledger.Store) (proof.Height, error)
+	// Inventory is required on a verifier.
+	Inventory InventoryHooks
 	// IsSlow, if set, reports that the machine is too slow to relay the ledger.
 	IsSlow func() bool
 }
@@ -85,6 +87,9 @@ type Node struct {
 	// isCopyingState stays set until the restart that follows a copy, although the state is current before that.
 	isCopyingState atomic.Bool
 	joinsLate      atomic.Bool
+	// joinInventory is set while a verifier joins. inventoryHeight is that of the last one that it has published.
+	joinInventory   *state.Inventory
+	inventoryHeight atomic.Uint64
 }
 
 // Open opens the stores in the node's data directory. Nothing advances until Run.
@@ -165,7 +170,9 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 	group.Go(func() error {
 		return partyNode.Payloads.RunOnPartyNode(ctx, isLedgerCurrent, partyNode.getQuorumStatement)
 	})
-	group.Go(func() error { return partyNode.Hashes.Run(ctx) })
+	if partyNode.joinInventory == nil { // The base runs have the hashes of the sealed batches.
+		group.Go(func() error { return partyNode.Hashes.Run(ctx) })
+	}
 	group.Go(func() error { return partyNode.maintainBaseRuns(ctx) })
 	group.Go(func() error { return partyNode.tokenGate.saveHeightWhenOpen(ctx) })
 	if partyNode.State.UsesObjects() {
@@ -176,6 +183,8 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 	}
 	if initialLedgerHeight == 0 && partyNode.prunesHistory() {
 		group.Go(func() error { return partyNode.joinIfFarBehind(ctx) })
+	} else if initialLedgerHeight == 0 && partyNode.usesInventory() && partyNode.joinInventory == nil {
+		group.Go(func() error { return partyNode.joinIfInventoryAppears(ctx) })
 	}
 	if partyNode.Verifier != nil {
 		group.Go(func() error { return partyNode.Verifier.Run(ctx) })
@@ -278,7 +287,7 @@ func (partyNode *Node) GetStatus() httpapi.Status {
 	case branchDetail != "":
 		status.Detail = branchDetail
 	case partyNode.joinsLate.Load():
-		status.Detail = "catching up: restarting to join from the live rows"
+		status.Detail = "catching up: restarting to join from a recent height"
 	case partyNode.isCopyingState.Load():
 		status.Detail = "catching up: copying the state from a peer"
 	case partyNode.Subscriber.IsFresh(height):

@@ -70,6 +70,9 @@ func (partyNode *Node) openDerivedStores(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
+	if err := partyNode.openInventory(); err != nil {
+		return errors.Join(err, partyNode.State.Close())
+	}
 	partyNode.Hashes, err = hashindex.OpenIndexer(hashindex.IndexerConfig{
 		FS: runtime.FS, Directory: runtime.GetDataPath(hashIndexDirectoryName), Ledger: partyNode.Ledger,
 		IsPrunable: partyNode.prunesHistory(), History: partyNode.history.GetSource(verifierclient.HistoryTransactionHashes),
@@ -133,7 +136,7 @@ func (partyNode *Node) discardAbove(ctx context.Context, height proof.Height) er
 	} else if needsRebuild {
 		err = partyNode.startRebuild(err)
 	}
-	err = errors.Join(err, partyNode.runtime.RemoveDataPath(hashIndexDirectoryName), partyNode.runtime.RemoveDataPath(joiningStateDirectoryName))
+	err = errors.Join(err, partyNode.runtime.RemoveDataPath(hashIndexDirectoryName), partyNode.abandonJoin())
 	if err != nil || partyNode.options.DiscardAbove == nil {
 		return err
 	}

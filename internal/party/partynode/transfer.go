@@ -29,7 +29,9 @@ const (
 // seen the skipped batches. Replay reaches the same state, so a failed copy is not an error.
 func (partyNode *Node) transferStateIfFarBehind(ctx context.Context, initialLedgerHeight proof.Height) error {
 	initialHeight := partyNode.State.Height()
-	if initialHeight < partyNode.Ledger.PrunedHeight() {
+	if partyNode.joinInventory != nil {
+		return partyNode.joinFromInventory(ctx)
+	} else if initialHeight < partyNode.Ledger.PrunedHeight() {
 		return partyNode.joinStateWhenPossible(ctx)
 	}
 	// After a crash the ledger is ahead of the state, whose own last batch may precede a long idle period.
@@ -75,7 +77,8 @@ func (partyNode *Node) waitForNetworkHeight(ctx context.Context) proof.Height {
 	}
 }
 
-func (partyNode *Node) transferState(ctx context.Context, networkHeight proof.Height) error {
+// waitForLedger fails once the ledger stops advancing toward networkHeight.
+func (partyNode *Node) waitForLedger(ctx context.Context, networkHeight proof.Height) error {
 	for height := partyNode.Ledger.Height(); height < networkHeight; height = partyNode.Ledger.Height() {
 		stepContext, cancel := context.WithTimeout(ctx, peerSilenceTimeout)
 		err := partyNode.Ledger.WaitForHeight(stepContext, height+1)
@@ -84,23 +87,36 @@ func (partyNode *Node) transferState(ctx context.Context, networkHeight proof.He
 			return fmt.Errorf("copy the ledger above height=%d: %w", height, err)
 		}
 	}
-	if partyNode.prunesHistory() && partyNode.State.Height() == 0 {
-		return partyNode.joinState(ctx)
-	}
+	return nil
+}
+
+// findTransferTarget returns the newest countersigned state that the role may copy instead of replaying.
+func (partyNode *Node) findTransferTarget(ctx context.Context) (statesync.Target, error) {
 	statement, err := verifierclient.FetchQuorumStatement(ctx, partyNode.runtime, partyNode.Ledger)
 	if err != nil {
-		return err
+		return statesync.Target{}, err
 	}
 	target := statesync.NewTarget(statement.Statement)
 	if partyNode.options.FindMaxTransferHeight != nil {
 		maxHeight, err := partyNode.options.FindMaxTransferHeight(ctx, partyNode.runtime, partyNode.Ledger)
 		if err != nil {
-			return err
+			return statesync.Target{}, err
 		}
 		target.Height = min(target.Height, maxHeight)
 	}
-	if target.Height <= partyNode.State.Height() {
-		return nil
+	return target, nil
+}
+
+func (partyNode *Node) transferState(ctx context.Context, networkHeight proof.Height) error {
+	if err := partyNode.waitForLedger(ctx, networkHeight); err != nil {
+		return err
+	}
+	if partyNode.prunesHistory() && partyNode.State.Height() == 0 {
+		return partyNode.joinState(ctx)
+	}
+	target, err := partyNode.findTransferTarget(ctx)
+	if err != nil {
+		return err
 	}
 	return partyNode.getCopyingClient().TransferState(ctx, partyNode.State, target)
 }

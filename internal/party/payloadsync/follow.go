@@ -10,13 +10,14 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
+	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
 	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
-// recordService gives a node of the same party the records of heights that it has pruned. The request is the heights (after, last], whether
+// recordService gives a node of the same party, or a verifier, the records of heights that it has pruned or adopted. The request is the heights (after, last], whether
 // the node would adopt an archived segment, and the log root at last. The reply is the description of such a segment, or else a frame
 // per record of one span and a frame with the height that they reach.
 const (
@@ -37,6 +38,10 @@ func (keeper *Keeper) followLedger(ctx context.Context, lastHeight proof.Height)
 		return err
 	}
 	hasRoom := func() bool { return keeper.HasRoom() && keeper.runtime.Disk.GetLevel() < diskspace.FetchingStopped }
+	// Reading every adopted batch takes as long as copying the ledger, so it is the last resort.
+	if adoptedHeight := keeper.ledger.AdoptedHeight(); keeper.Height() < adoptedHeight && hasRoom() && keeper.copyRecords(ctx, adoptedHeight) == nil {
+		return nil
+	}
 	for start := time.Now(); keeper.Height() < lastHeight && hasRoom() && time.Since(start) < maxFollowDuration && ctx.Err() == nil; {
 		if prunedHeight := keeper.ledger.PrunedHeight(); keeper.Height() < prunedHeight {
 			return keeper.copyRecords(ctx, prunedHeight)
@@ -69,13 +74,16 @@ func (keeper *Keeper) copyRecords(ctx context.Context, lastHeight proof.Height) 
 	if index := slices.IndexFunc(peers, func(peer proof.Node) bool { return peer.Role == proof.RoleVerifier }); index > 0 {
 		peers[0], peers[index] = peers[index], peers[0]
 	}
+	if keeper.runtime.Self.Role == proof.RoleVerifier { // That of a new party has no sibling with them.
+		peers = append(peers, verifierclient.ListOtherVerifiers(keeper.runtime)...)
+	}
 	for _, peer := range peers {
 		if peer.ID == keeper.runtime.Self.ID {
 			continue
 		}
 		err = keeper.runtime.Endpoint.Call(ctx, peer, recordService, func(ctx context.Context, conn *transport.Conn) error {
 			request := canon.AppendUvarint(canon.AppendUvarint(nil, keeper.Height()), lastHeight)
-			canAdopt := keeper.runtime.Archive.IsRemote() && !keeper.hasFailedToAdopt && keeper.CanAdoptSpan()
+			canAdopt := peer.Party == keeper.runtime.Self.Party && keeper.runtime.Archive.IsRemote() && !keeper.hasFailedToAdopt && keeper.CanAdoptSpan()
 			if err := conn.Send(frameRequest, canon.AppendBool(request, canAdopt), root[:]); err != nil {
 				return err
 			}
@@ -121,8 +129,8 @@ func (keeper *Keeper) receiveRecords(ctx context.Context, conn *transport.Conn, 
 }
 
 func (keeper *Keeper) serveRecords(ctx context.Context, conn *transport.Conn) error {
-	if self := keeper.runtime.Self; conn.Peer().Party != self.Party || self.Role == proof.RoleLog {
-		return fmt.Errorf("%s is not a node of this party", conn.Peer().Name)
+	if self := keeper.runtime.Self; conn.Peer().Party != self.Party && conn.Peer().Role != proof.RoleVerifier || self.Role == proof.RoleLog {
+		return fmt.Errorf("%s is neither a verifier nor a node of this party", conn.Peer().Name)
 	}
 	_, request, err := conn.Receive(recordTimeout)
 	if err != nil {
@@ -137,7 +145,7 @@ func (keeper *Keeper) serveRecords(ctx context.Context, conn *transport.Conn) er
 	if lastHeight = min(lastHeight, keeper.CheckedHeight()); actual != expected || lastHeight <= afterHeight {
 		return fmt.Errorf("this node lacks the payloads above height=%d of that branch", afterHeight)
 	}
-	if description := keeper.DescribeArchivedSpan(afterHeight+1, lastHeight); canAdopt && description != nil {
+	if description := keeper.DescribeArchivedSpan(afterHeight+1, lastHeight); canAdopt && description != nil && conn.Peer().Party == keeper.runtime.Self.Party {
 		return conn.Send(frameArchivedSpan, description)
 	}
 	span, records, err := keeper.ReadSpan(ctx, afterHeight+1)

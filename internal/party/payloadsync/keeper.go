@@ -82,7 +82,7 @@ func Open(ctx context.Context, runtime *node.Runtime, source *ledger.Store) (*Ke
 		Store: store, runtime: runtime, ledger: source, client: client{endpoint: runtime.Endpoint, self: runtime.Self},
 		fetchRequests: make(chan struct{}, 1), damageReports: make(chan proof.Position, 1),
 	}
-	if runtime.Self.Role != proof.RoleLog && store.Height() >= source.PrunedHeight() {
+	if runtime.Self.Role != proof.RoleLog && store.Height() >= max(source.PrunedHeight(), source.AdoptedHeight()) {
 		// The store must be current to take the payloads that arrive with new batches. RunOnPartyNode repeats this and reports an error.
 		_ = keeper.followLedger(ctx, source.Height())
 	}

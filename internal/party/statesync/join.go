@@ -14,12 +14,41 @@ import (
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
-// planTimeout replaces receiveTimeout for a join plan, whose sender first rewinds each table's bitmap.
+// planTimeout replaces receiveTimeout for a join plan, whose sender first rewinds each table's bitmap, and for other services.
 const planTimeout = time.Minute
 
 // Join builds a pruned store at target in options.Directory, and closes it. After an error, another call continues.
 func (client Client) Join(ctx context.Context, options state.Options, target Target) error {
-	join := state.JoinOptions{RootHeight: target.RootHeight, ResultRoot: target.ResultRoot}
+	store, err := client.joinBase(ctx, options, state.JoinOptions{RootHeight: target.RootHeight, ResultRoot: target.ResultRoot})
+	if err != nil {
+		return err
+	}
+	if err = client.transferWithinLimit(ctx, store, target); err == nil {
+		err = checkJoinedState(store)
+	}
+	if err = errors.Join(err, store.Close()); errors.Is(err, errUselessJoin) {
+		return errors.Join(err, durable.RemoveDirectory(options.FS, options.Directory))
+	}
+	return err
+}
+
+// JoinFromInventory is Join for a complete store. confirm checks the store at the inventory's height. The store may end before
+// the target that it returns, because replay can continue from any height.
+func (client Client) JoinFromInventory(ctx context.Context, options state.Options, stored *state.Inventory, confirm func(context.Context, *state.Store) (Target, error)) error {
+	store, err := client.joinBase(ctx, options, state.JoinOptions{Inventory: stored})
+	if err != nil {
+		return err
+	}
+	target, err := confirm(ctx, store)
+	if err == nil {
+		if transferErr := client.transferWithinLimit(ctx, store, target); transferErr != nil && ctx.Err() == nil {
+			client.Logger.Warn("no complete snapshot is available; replaying instead", "height", store.Height(), "error", transferErr)
+		}
+	}
+	return errors.Join(err, ctx.Err(), store.Close())
+}
+
+func (client Client) joinBase(ctx context.Context, options state.Options, join state.JoinOptions) (*state.Store, error) {
 	for _, peer := range client.ListPeers() {
 		join.Peers = append(join.Peers, remotePeer{ctx, client, peer})
 		if peer.Party == client.Party {
@@ -27,11 +56,15 @@ func (client Client) Join(ctx context.Context, options state.Options, target Tar
 		}
 	}
 	store, err := state.Join(ctx, options, join)
-	if err != nil {
-		return err
+	if err == nil {
+		_, rowCount := countVersionsAndRows(store.Snapshot())
+		client.Logger.Info("fetched the live versions", "height", store.Height(), "row_count", rowCount, "base_run_count", len(store.BaseRuns().ListActive()))
 	}
-	_, rowCount := countVersionsAndRows(store.Snapshot())
-	client.Logger.Info("fetched the live versions", "height", store.BaseHeight(), "row_count", rowCount, "base_run_count", len(store.BaseRuns().ListActive()))
+	return store, err
+}
+
+// transferWithinLimit is TransferState for a store that no node maintains yet.
+func (client Client) transferWithinLimit(ctx context.Context, store *state.Store, target Target) error {
 	defer store.SuspendPacing()()
 	shrinker, waitForSpace := state.Shrinker{Store: store}, client.WaitForSpace
 	client.WaitForSpace = func(ctx context.Context) error {
@@ -40,14 +73,7 @@ func (client Client) Join(ctx context.Context, options state.Options, target Tar
 		}
 		return waitForSpace(ctx)
 	}
-	err = client.TransferState(ctx, store, target)
-	if err == nil {
-		err = checkJoinedState(store)
-	}
-	if err = errors.Join(err, store.Close()); errors.Is(err, errUselessJoin) {
-		return errors.Join(err, durable.RemoveDirectory(options.FS, options.Directory))
-	}
-	return err
+	return client.TransferState(ctx, store, target)
 }
 
 var errUselessJoin = errors.New("the joined state is unusable")
@@ -88,11 +114,11 @@ func (peer remotePeer) FetchSegment(request []byte, readEntries func(io.Reader) 
 }
 
 func (peer remotePeer) FetchJoinPlan(request state.PlanRequest, readPlan func(io.Reader) error) error {
-	kind := framePlanRequest
-	if request.IsFromBase {
-		kind = frameBasePlanRequest
+	kind, encoded := framePlanRequest, canon.AppendUvarint(nil, request.RootHeight)
+	if request.Kind != state.PlanLiveRows {
+		kind, encoded = frameBasePlanRequest, append(encoded, byte(request.Kind))
 	}
-	return peer.client.callPeer(peer.ctx, peer.node, kind, canon.AppendUvarint(nil, request.RootHeight), readPlan)
+	return peer.client.callPeer(peer.ctx, peer.node, kind, encoded, readPlan)
 }
 
 // localPeer implements state.Peer on a store in this process.

@@ -46,18 +46,31 @@ const (
 	maxRequestsPerPeer = state.MaxJoinRequests + 4
 )
 
-// server answers other nodes' requests for snapshots and patches.
+// ResponseFunc writes the response to a request of Client.Call.
+type ResponseFunc func(ctx context.Context, peer proof.Node, output io.Writer, kind byte, request []byte) error
+
+// server answers the requests of one service.
 type server struct {
-	store     *state.Store
-	planMutex sync.Mutex
+	writeResponse ResponseFunc
 
 	mutex         sync.Mutex
 	requestCounts map[proof.NodeID]int
 }
 
+// Handle makes endpoint answer the requests that Client.Call sends to service.
+func Handle(endpoint *transport.Endpoint, service string, writeResponse ResponseFunc) {
+	endpoint.Handle(service, (&server{writeResponse: writeResponse, requestCounts: map[proof.NodeID]int{}}).handleConnection)
+}
+
+// stateServer answers other nodes' requests for snapshots and patches.
+type stateServer struct {
+	store     *state.Store
+	planMutex sync.Mutex
+}
+
 // Serve makes endpoint answer the requests of other nodes' Clients from store.
 func Serve(endpoint *transport.Endpoint, store *state.Store) {
-	endpoint.Handle(serviceName, (&server{store: store, requestCounts: map[proof.NodeID]int{}}).handleConnection)
+	Handle(endpoint, serviceName, (&stateServer{store: store}).writeResponse)
 }
 
 func (server *server) addRequests(peer proof.NodeID, delta int) (requestCount int) {
@@ -77,7 +90,7 @@ func (server *server) handleConnection(ctx context.Context, conn *transport.Conn
 		return err
 	}
 	stopKeepAlives := conn.StartKeepAlives(frameData)
-	err = server.writeResponse(ctx, frameWriter{conn}, kind, request)
+	err = server.writeResponse(ctx, conn.Peer(), frameWriter{conn}, kind, request)
 	stopKeepAlives()
 	if err != nil {
 		return conn.Send(frameEnd, []byte(err.Error()))
@@ -85,7 +98,7 @@ func (server *server) handleConnection(ctx context.Context, conn *transport.Conn
 	return conn.Send(frameEnd)
 }
 
-func (server *server) writeResponse(ctx context.Context, writer io.Writer, kind byte, request []byte) error {
+func (server *stateServer) writeResponse(ctx context.Context, _ proof.Node, writer io.Writer, kind byte, request []byte) error {
 	switch kind {
 	case frameTransferRequest:
 		span, err := decodeSpan(request)
@@ -105,7 +118,14 @@ func (server *server) writeResponse(ctx context.Context, writer io.Writer, kind 
 		}
 		defer server.planMutex.Unlock()
 		reader := canon.NewReader(request)
-		return server.store.ExportJoinPlan(writer, state.PlanRequest{RootHeight: proof.Height(reader.ReadUvarint()), IsFromBase: kind == frameBasePlanRequest})
+		plan := state.PlanRequest{RootHeight: proof.Height(reader.ReadUvarint())}
+		if kind == frameBasePlanRequest {
+			plan.Kind = state.PlanKind(reader.ReadUint8())
+		}
+		if err := reader.Finish(); err != nil || plan.Kind > state.PlanComplete {
+			return fmt.Errorf("invalid request for a join plan of kind=%d", plan.Kind)
+		}
+		return server.store.ExportJoinPlan(writer, plan)
 	case frameRunRequest:
 		return server.store.BaseRuns().ExportFrames(ctx, writer, request)
 	case framePatchRangeRequest:
@@ -200,7 +220,12 @@ type Client struct {
 }
 
 func (client Client) callPeer(ctx context.Context, peer proof.Node, kind byte, request []byte, readResponse func(io.Reader) error) error {
-	return client.Endpoint.Call(ctx, peer, serviceName, func(_ context.Context, conn *transport.Conn) error {
+	return client.Call(ctx, peer, serviceName, kind, request, readResponse)
+}
+
+// Call sends one request to a service of Handle. A peer of another party must keep sending.
+func (client Client) Call(ctx context.Context, peer proof.Node, service string, kind byte, request []byte, readResponse func(io.Reader) error) error {
+	return client.Endpoint.Call(ctx, peer, service, func(_ context.Context, conn *transport.Conn) error {
 		if err := conn.Send(kind, request); err != nil {
 			return err
 		}
@@ -208,7 +233,7 @@ func (client Client) callPeer(ctx context.Context, peer proof.Node, kind byte, r
 		if peer.Party == client.Party { // It may be reading a slow archive, and gains nothing from a delay.
 			response.gracePeriod = math.MaxInt64
 		}
-		if kind == framePlanRequest || kind == frameBasePlanRequest {
+		if service != serviceName || kind == framePlanRequest || kind == frameBasePlanRequest {
 			response.timeout = planTimeout
 		}
 		if client.WaitForSpace != nil {

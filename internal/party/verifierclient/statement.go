@@ -54,16 +54,25 @@ func fetchNewestStatement(
 // FetchJoinPoint asks every verifier once, and returns the newest verified join point of the node's branch.
 func FetchJoinPoint(ctx context.Context, runtime *node.Runtime) (*ledger.JoinPoint, error) {
 	return fetchNewest(ctx, runtime, JoinPointService, func(_ context.Context, payload []byte) (*ledger.JoinPoint, proof.Height, error) {
-		point, err := ledger.VerifyJoinPoint(runtime.Genesis, payload)
+		point, err := VerifyJoinPoint(runtime, payload)
 		if err != nil {
 			return nil, 0, err
 		}
-		branch := runtime.Endpoint.Membership()
-		if actual := point.GetMembership().GetBranchID(); actual != branch.GetBranchID() || point.Statement.Epoch != branch.Epoch {
-			return nil, 0, fmt.Errorf("expected a join point of the branch %s in epoch=%d, actual %s and %d", branch.GetBranchID(), branch.Epoch, actual, point.Statement.Epoch)
-		}
 		return point, point.Statement.LastHeight, nil
 	})
+}
+
+// VerifyJoinPoint is ledger.VerifyJoinPoint for a point that must be on the node's branch.
+func VerifyJoinPoint(runtime *node.Runtime, encoded []byte) (*ledger.JoinPoint, error) {
+	point, err := ledger.VerifyJoinPoint(runtime.Genesis, encoded)
+	if err != nil {
+		return nil, err
+	}
+	branch := runtime.Endpoint.Membership()
+	if actual := point.GetMembership().GetBranchID(); actual != branch.GetBranchID() || point.Statement.Epoch != branch.Epoch {
+		return nil, fmt.Errorf("expected a join point of the branch %s in epoch=%d, actual %s and %d", branch.GetBranchID(), branch.Epoch, actual, point.Statement.Epoch)
+	}
+	return point, nil
 }
 
 // fetchNewest returns the verified reply with the greatest height among those of the other verifiers.

@@ -15,6 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 )
 
 const (
@@ -77,8 +78,14 @@ func (signer *countersigner) signIntervals(ctx context.Context) error {
 	if err := signer.publishSignatures(); err != nil {
 		return err
 	}
+	if err := signer.keyIndex.Rebuild(ctx, signer.waitForInterval); errors.Is(err, keyindex.ErrOutlineMismatch) {
+		signer.runtime.Logger.Warn("rebuilding the key index from height 1", "error", err)
+	} else if err != nil {
+		return err
+	}
 	newest := signer.signatures.getNewest()
-	if indexHeight := signer.keyIndex.Height(); indexHeight > newest.LastHeight {
+	indexHeight := signer.keyIndex.Height() // It is ahead of the signatures for good reason only before the admission.
+	if _, key := findSigningKey(signer.keys, signer.ledger.Membership().At(indexHeight)); indexHeight > newest.LastHeight && (key != nil || newest.LastHeight > 0 || indexHeight > signer.ledger.Height()) {
 		if err := signer.keyIndex.Reset(); err != nil {
 			return err
 		}
@@ -108,6 +115,15 @@ func (signer *countersigner) signIntervals(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// waitForInterval is a keyindex.IntervalFunc.
+func (signer *countersigner) waitForInterval(ctx context.Context, firstHeight proof.Height) (proof.Height, format.Rules, error) {
+	lastHeight, err := signer.findIntervalEnd(ctx, firstHeight)
+	if err == nil {
+		err = signer.waitForHeight(ctx, signer.state, lastHeight)
+	}
+	return lastHeight, signer.ledger.Membership().At(lastHeight).Rules(), err
 }
 
 func (signer *countersigner) findIntervalEnd(ctx context.Context, firstHeight proof.Height) (proof.Height, error) {

@@ -64,6 +64,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	source, err := partynode.Open(ctx, runtime, partynode.Options{
 		DiscardAbove:          func(height proof.Height) error { return discardAbove(runtime, height) },
 		FindMaxTransferHeight: findMaxTransferHeight,
+		Inventory:             newInventoryHooks(runtime),
 	})
 	if err != nil {
 		return err
@@ -104,7 +105,9 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 	submitter := newSubmitter(runtime)
 	shared := &environment{runtime, source.Ledger, source.State, source.Payloads.Store, source.ForkDetector, signatures, submitter}
 	earlierStatements := new(statementHistory)
+	signer := &countersigner{environment: shared, keyIndex: keyIndex, keys: keys, fetchSubstitutes: source.FetchSubstitutes}
 	onQuorum := func(statement proof.QuorumStatement) {
+		signer.storeOfferBefore(&statement)
 		keyIndex.SetQuorumStatement(statement)
 		source.SetQuorumStatement(statement)
 		earlierStatements.addStatement(statement)
@@ -112,7 +115,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 	collector := &quorumCollector{environment: shared, onQuorum: onQuorum, peers: map[proof.NodeID]*peerRecord{}}
 	witness := &witness{environment: shared, observedHeads: map[observedHeadKey]observedHead{}}
 	clocks := &clockMonitor{environment: shared, peerClocks: map[proof.PartyID]clockReading{}}
-	signer := &countersigner{environment: shared, keyIndex: keyIndex, keys: keys, onPublish: collector.acceptOwnProgress, fetchSubstitutes: source.FetchSubstitutes}
+	signer.onPublish = collector.acceptOwnProgress
 	receipts := &receiptChecker{shared, source.Ledger.Membership().NewTrust(), collector, witness}
 	witness.recheckReceipt = receipts.recheckReceipt
 	source.Comparer.SetCheckpointAheadHandler(witness.acceptCheckpointAhead)
@@ -129,6 +132,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 	defer prover.Close()
 	prover.Mount(runtime)
 	(&partyServer{shared, collector, witness}).registerServices(source)
+	source.ServeInventories(signer.findOffer)
 	runtime.Endpoint.Handle(lastSignatureService, collector.serveLastSignatureQuery)
 	runtime.HandleHTTP("POST /v1/receipts", httpapi.ScopeAudit, integrity.NewDocumentHandler(receipts.checkDocument))
 	webConsole := console.Mount(runtime, source, prover, conflicts)
@@ -137,6 +141,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return source.ReportReplay(ctx, submitter.log) })
 	group.Go(func() error { return source.RetireBaseRuns(ctx, keyIndex.ListCountersignedBaseRuns) })
+	group.Go(func() error { return source.PublishInventories(ctx, signer.prepareInventory) })
 	for _, run := range []func(context.Context) error{signer.run, (&gossip{shared, collector, witness, clocks}).run, submitter.run, submitter.log.Run, verifier.runChecks, webConsole.Run} {
 		group.Go(func() error { return run(ctx) })
 	}

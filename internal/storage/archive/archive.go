@@ -219,6 +219,19 @@ func (archive *Archive) Upload(ctx context.Context) (err error) {
 	return errors.Join(readErr, err, uploads.Wait())
 }
 
+// WaitForUploads returns once Upload has moved the objects that are local now.
+func (archive *Archive) WaitForUploads(ctx context.Context) error {
+	names, err := archive.listLocalObjects(objectSuffix, framedSuffix)
+	for len(names) > 0 && err == nil {
+		if _, err = archive.options.FS.Stat(archive.local.getPath(names[0])); err == nil {
+			err = notify.Sleep(ctx, probeInterval)
+		} else if errors.Is(err, fs.ErrNotExist) {
+			names, err = names[1:], nil
+		}
+	}
+	return err
+}
+
 func (archive *Archive) uploadObject(ctx context.Context, name string) error {
 	file, err := archive.options.FS.Open(archive.local.getPath(name))
 	if errors.Is(err, fs.ErrNotExist) { // RemoveObject or PutObject has deleted it.

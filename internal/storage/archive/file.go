@@ -74,6 +74,9 @@ func (archive *Archive) OpenEither(fileSystem vfs.FS, path string) (Reader, erro
 	return archive.Open(path)
 }
 
+// Size returns the uncompressed size.
+func (file *File) Size() int64 { return file.size }
+
 // GetObjectBytes returns the compressed size.
 func (file *File) GetObjectBytes() int64 {
 	if len(file.frames) == 0 {

@@ -278,10 +278,10 @@ func (index *Index) Sync() error {
 	for _, field := range []uint64{uint64(index.height), index.runLength, index.runs.Count(), index.tail.Count()} {
 		manifest = canon.AppendUvarint(manifest, field)
 	}
-	if index.discardedCount > 0 {
+	if index.discardedCount > 0 || index.archivedHeight > 0 {
 		manifest = canon.AppendUvarint(manifest, index.discardedCount)
 	}
-	if index.discardedCount > 0 && index.archivedHeight > 0 {
+	if index.archivedHeight > 0 {
 		manifest = canon.AppendUvarint(manifest, index.archivedHeight)
 	}
 	return manifestFormat.WriteFile(index.fileSystem, index.manifestPath, manifest)

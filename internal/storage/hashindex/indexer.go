@@ -57,7 +57,7 @@ func OpenIndexer(config IndexerConfig) (*Indexer, error) {
 	indexer := &Indexer{config: config}
 	err := indexer.rebuildIfDamaged(indexer.openIndex())
 	// A recovery may replace the batches that the ledger has lost, and a rebuilt state starts without base runs.
-	if err == nil && (indexer.index.Height() > config.Ledger.Height() || indexer.index.archivedHeight > config.ArchivedHeight) {
+	if err == nil && (indexer.index.Height() > config.Ledger.Height() || indexer.index.archivedHeight > config.ArchivedHeight || indexer.index.Height() < config.ArchivedHeight) {
 		err = indexer.resetIndex()
 	}
 	if err != nil {
@@ -73,6 +73,10 @@ func (indexer *Indexer) openIndex() error {
 	}
 	if indexer.config.IsPrunable || indexer.config.ArchivedHeight > 0 {
 		index.AllowDiscards()
+	}
+	if archivedHeight := indexer.config.ArchivedHeight; index.Height() == 0 {
+		index.SkipTo(archivedHeight)
+		index.archivedHeight = archivedHeight
 	}
 	index.beforeSync, indexer.index = indexer.config.Ledger.Sync, index
 	return nil

@@ -80,7 +80,7 @@ func (store *Store) IsSealed(height proof.Height) bool {
 	if entry, _ := store.cache.findEntry(height); entry.batch != nil || checkHeight(height, store.Height()) != nil {
 		return false
 	}
-	if height <= store.getPackedHeight() { // Its leaf hash depends on its whole group.
+	if height <= store.PackedHeight() { // Its leaf hash depends on its whole group.
 		return true
 	}
 	entry, err := store.readIndexEntry(height)
@@ -103,7 +103,7 @@ func (store *Store) sealSegment(ctx context.Context, number uint32) error {
 // findSegmentOf returns the segment of the batch at height, or an earlier one that Open needs. height is at most point.height.
 func (store *Store) findSegmentOf(height proof.Height, point syncPoint) (uint32, error) {
 	// A repaired batch lies in a later segment than its neighbors, so it cannot serve as the bound.
-	for ; height > max(store.PrunedHeight(), store.getPackedHeight()); height-- {
+	for ; height > max(store.PrunedHeight(), store.PackedHeight()); height-- {
 		record, err := store.readRecordPrefix(height, 0)
 		if err != nil {
 			return 0, err

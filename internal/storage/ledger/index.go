@@ -34,11 +34,11 @@ func (entry indexEntry) encode() []byte {
 }
 
 func (store *Store) readIndexEntry(height proof.Height) (entry indexEntry, err error) {
-	isPacked := height <= store.getPackedHeight()
+	isPacked := height <= store.PackedHeight()
 	if !isPacked {
 		entry, err = store.readUnpackedEntry(uint64(height - 1))
 	}
-	if isPacked || err != nil && height <= store.getPackedHeight() { // Packing may have overlapped the read.
+	if isPacked || err != nil && height <= store.PackedHeight() { // Packing may have overlapped the read.
 		entry, err = store.readPackedEntry(uint64(height - 1))
 	}
 	if err != nil {

@@ -78,6 +78,11 @@ func VerifyJoinPoint(genesis *proof.Genesis, encoded []byte) (*JoinPoint, error)
 // GetMembership returns the membership that follows the statement.
 func (point *JoinPoint) GetMembership() *proof.Membership { return point.history.Latest() }
 
+// GetStatementMembership returns the membership whose verifiers sign the statement.
+func (point *JoinPoint) GetStatementMembership() *proof.Membership {
+	return point.history.At(point.Statement.LastHeight)
+}
+
 // CreateLedger atomically replaces the closed ledger in options.Directory with one whose batches are all pruned.
 func (point *JoinPoint) CreateLedger(options Options) error {
 	fileSystem, staging := options.FS, options.Directory+".new"

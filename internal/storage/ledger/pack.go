@@ -33,7 +33,8 @@ type leafGroup struct {
 	leaves [groupLength]proof.Hash
 }
 
-func (store *Store) getPackedHeight() proof.Height { return proof.Height(store.packedHeight.Load()) }
+// PackedHeight returns a height up to which all but the last segment of batches is sealed, or 0.
+func (store *Store) PackedHeight() proof.Height { return proof.Height(store.packedHeight.Load()) }
 
 func (store *Store) openPackedFiles() (*packedFiles, error) {
 	if files := store.packed.Load(); files != nil {
@@ -44,7 +45,7 @@ func (store *Store) openPackedFiles() (*packedFiles, error) {
 	if err != nil {
 		return nil, err
 	}
-	tree, err := hashtree.Open(hashtree.Options{FS: store.options.FS, Path: store.getPath("packed-tree"), Size: groupCount})
+	tree, err := hashtree.Open(hashtree.Options{FS: store.options.FS, Path: store.getPath(packedTreeFileName), Size: groupCount})
 	if err != nil {
 		return nil, errors.Join(err, index.close())
 	}
@@ -65,8 +66,8 @@ func (files *packedFiles) loadFrontier(height proof.Height) (merkle.Frontier, er
 func (store *Store) packBelow(ctx context.Context, maxHeight proof.Height) (err error) {
 	const heightsPerStep = 1 << 18
 	end := (max(min(maxHeight, store.CheckpointHeight()), 1) - 1) / groupLength * groupLength
-	for store.getPackedHeight() < end && store.PrunedHeight() == 0 && err == nil {
-		err = store.packUpTo(ctx, min(store.getPackedHeight()+heightsPerStep, end))
+	for store.PackedHeight() < end && store.PrunedHeight() == 0 && err == nil {
+		err = store.packUpTo(ctx, min(store.PackedHeight()+heightsPerStep, end))
 	}
 	return err
 }
@@ -104,9 +105,7 @@ func (store *Store) copyGroups(ctx context.Context, files *packedFiles, groupCou
 	err := errors.Join(files.index.offsets.Truncate(number), files.tree.Truncate(number))
 	for pacer := new(pacing.Pacer); number < groupCount && err == nil; number++ {
 		var group indexGroup
-		for ordinal := 0; ordinal < groupLength && err == nil; ordinal++ {
-			group[ordinal], err = store.readIndexEntry(proof.Height(number*groupLength) + proof.Height(ordinal) + 1)
-		}
+		group, err = store.readIndexGroup(number)
 		root, rootErr := store.tree.ReadNode(groupLevel, number)
 		if err = errors.Join(err, rootErr, ctx.Err()); err == nil {
 			err = errors.Join(files.index.writeGroup(number, &group), files.tree.Append(root))
@@ -116,9 +115,19 @@ func (store *Store) copyGroups(ctx context.Context, files *packedFiles, groupCou
 	return err
 }
 
+func (store *Store) readIndexGroup(number uint64) (group indexGroup, err error) {
+	if number < store.packedHeight.Load()/groupLength {
+		return store.packed.Load().index.readGroup(number)
+	}
+	for ordinal := 0; ordinal < groupLength && err == nil; ordinal++ {
+		group[ordinal], err = store.readIndexEntry(proof.Height(number*groupLength) + proof.Height(ordinal) + 1)
+	}
+	return group, err
+}
+
 // unpackAbove lets the ledger be truncated to height. The next sync point makes that durable.
 func (store *Store) unpackAbove(height proof.Height) error {
-	if height >= store.getPackedHeight() {
+	if height >= store.PackedHeight() {
 		return nil
 	}
 	files, number := store.packed.Load(), uint64(height)/groupLength

@@ -66,11 +66,11 @@ type packedIndex struct {
 }
 
 func (store *Store) openPackedIndex(groupCount uint64) (index packedIndex, err error) {
-	index.entries, err = durable.OpenArray(store.options.FS, store.getPath("packed-index"), packedEntryFormat, 1)
+	index.entries, err = durable.OpenArray(store.options.FS, store.getPath(packedIndexFileName), packedEntryFormat, 1)
 	if err != nil {
 		return index, err
 	}
-	index.offsets, err = durable.OpenArray(store.options.FS, store.getPath("packed-offsets"), packedOffsetFormat, packedOffsetSize)
+	index.offsets, err = durable.OpenArray(store.options.FS, store.getPath(packedOffsetsFileName), packedOffsetFormat, packedOffsetSize)
 	if err != nil {
 		return index, errors.Join(err, index.entries.Close())
 	}

@@ -70,7 +70,7 @@ func (store *Store) Prune(maxHeight proof.Height) error {
 		return err
 	}
 	paths, err := store.listSegmentFiles(firstRetained)
-	if len(paths) == 0 || maxHeight <= store.getPackedHeight() || err != nil {
+	if len(paths) == 0 || maxHeight <= store.PackedHeight() || err != nil {
 		return err
 	}
 	if err := store.moveBase(maxHeight - 1); err != nil {

@@ -49,6 +49,13 @@ func (store *Store) ReadEncodedBatch(height proof.Height) ([]byte, error) {
 	if store.damagedHeight.Load() == uint64(height) && height > store.PrunedHeight() {
 		return nil, store.describeReadError(height, fmt.Errorf("%w: the batch awaits repair", durable.ErrCorrupt))
 	}
+	if height <= store.AdoptedHeight() { // Its stub may be another party's.
+		batch, err := store.readStoredBatch(height)
+		if err != nil {
+			return nil, err
+		}
+		return batch.Encoded, nil
+	}
 	return store.readStoredEncoding(height)
 }
 

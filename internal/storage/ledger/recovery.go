@@ -24,7 +24,7 @@ func (store *Store) recoverFiles() error {
 	if err != nil {
 		return err
 	}
-	if err := store.restoreSyncPoint(point); err != nil {
+	if err := errors.Join(store.loadAdoptedHeight(), store.restoreSyncPoint(point)); err != nil {
 		return err
 	}
 	syncMark, err := store.readSyncMark()

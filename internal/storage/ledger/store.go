@@ -93,6 +93,8 @@ type Store struct {
 	// packed is nil before the first use. packedHeight is a multiple of groupLength.
 	packed       atomic.Pointer[packedFiles]
 	packedHeight atomic.Uint64
+	// adoptedHeight is constant once the store is open.
+	adoptedHeight proof.Height
 
 	published     atomic.Pointer[head]
 	syncedHeight  atomic.Uint64

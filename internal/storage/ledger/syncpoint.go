@@ -15,6 +15,8 @@ const (
 	syncMarkFileName  = "syncmark"
 	indexFileName     = "index"
 	treeFileName      = "tree"
+
+	packedIndexFileName, packedOffsetsFileName, packedTreeFileName = "packed-index", "packed-offsets", "packed-tree"
 )
 
 var (
@@ -121,7 +123,7 @@ func (store *Store) captureSyncPoint() (syncPoint, error) {
 	if err := store.flushBuffer(); err != nil {
 		return syncPoint{}, err
 	}
-	point := syncPoint{store.staged.committedHeight, store.end, store.staged.history, store.staged.checkpoint, store.getPackedHeight()}
+	point := syncPoint{store.staged.committedHeight, store.end, store.staged.history, store.staged.checkpoint, store.PackedHeight()}
 	if point.height == store.staged.header.Height {
 		return point, nil
 	}

@@ -155,12 +155,24 @@ func (runs *BaseRuns) readLists() ([]keyrun.BaseRun, error) {
 	return active, nil
 }
 
-// commitLists stores and publishes the lists. It requires changeMutex.
-func (runs *BaseRuns) commitLists(active []*baserun.Run, retired []*retiredRun) error {
+func encodeLists(active []*baserun.Run, retired []*retiredRun) []byte {
 	encoded := keyrun.AppendBaseRuns(nil, describeRuns(active))
 	for _, run := range retired {
 		encoded = canon.AppendVarint(run.Append(encoded), run.obsoleteTime)
 	}
+	return encoded
+}
+
+// encodeCurrentLists returns the active runs, and the value of runListKey.
+func (runs *BaseRuns) encodeCurrentLists() (active []keyrun.BaseRun, encoded []byte) {
+	runs.listMutex.Lock()
+	defer runs.listMutex.Unlock()
+	return describeRuns(runs.active), encodeLists(runs.active, runs.retired)
+}
+
+// commitLists stores and publishes the lists. It requires changeMutex.
+func (runs *BaseRuns) commitLists(active []*baserun.Run, retired []*retiredRun) error {
+	encoded := encodeLists(active, retired)
 	store := runs.store
 	store.syncMutex.Lock()
 	defer store.syncMutex.Unlock()
@@ -191,6 +203,11 @@ func (runs *BaseRuns) GetLastHeight() proof.Height {
 		return active[len(active)-1].LastHeight
 	}
 	return 0
+}
+
+// HasDueBase reports whether the store has applied a boundary that the active runs do not reach.
+func (runs *BaseRuns) HasDueBase() bool {
+	return runs.store.Snapshot().VersionCount(catalog.BasesID) > keyrun.CountBases(runs.ListActive())
 }
 
 // EvictFiltersIfDue frees a nearly full disk of the filters that only save reads of the archive to occasional lookups.

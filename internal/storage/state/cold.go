@@ -166,12 +166,12 @@ func (target *tableStore) repairObject(index uint64, peer Peer) error {
 			return nil
 		}
 	}
-	return target.store.copyObject(ctx, target.cold, target.id, subtree, peer)
+	return target.store.copyObject(ctx, target.cold, target.id, coldlog.WriterOptions{Subtree: subtree, IsRepair: true}, peer)
 }
 
 // copyObject writes the object of a trusted subtree from the versions of peer.
-func (store *Store) copyObject(ctx context.Context, log *coldlog.Log, id table.ID, subtree coldlog.Subtree, peer Peer) error {
-	writer := log.NewWriter(ctx, coldlog.WriterOptions{Subtree: subtree, IsRepair: true})
+func (store *Store) copyObject(ctx context.Context, log *coldlog.Log, id table.ID, options coldlog.WriterOptions, peer Peer) error {
+	writer, subtree := log.NewWriter(ctx, options), options.Subtree
 	selection := recordlog.Selection{Subtree: recordlog.Subtree(subtree), OnRecord: func(_ uint64, payload []byte) error { return writer.AddRecord(payload) }}
 	for index := subtree.First; index < subtree.End(); index++ {
 		selection.Indexes = append(selection.Indexes, index)

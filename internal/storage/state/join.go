@@ -20,7 +20,7 @@ import (
 )
 
 // joinProgressFormat is that of the files in the subdirectory "join", which record the finished steps.
-var joinProgressFormat = durable.Format{Name: "vinterdb join progress", Version: 2}
+var joinProgressFormat = durable.Format{Name: "vinterdb join progress", Version: 3}
 
 // JoinOptions names the state to join and its sources, none of which is trusted.
 type JoinOptions struct {
@@ -30,6 +30,8 @@ type JoinOptions struct {
 	// The first NearPeerCount of Peers share the work. The others are asked if those fail.
 	Peers         []Peer
 	NearPeerCount int
+	// Inventory, if set, replaces RootHeight and ResultRoot. The store is then complete, and builds base runs.
+	Inventory *Inventory
 }
 
 // Join creates and opens a pruned store with the versions that were live where the conflict window of RootHeight
@@ -37,6 +39,9 @@ type JoinOptions struct {
 // history. Called again for the same directory, it continues with the state that it had started.
 func Join(ctx context.Context, options Options, join JoinOptions) (*Store, error) {
 	options.applyDefaults()
+	if stored := join.Inventory; stored != nil {
+		join.RootHeight, join.ResultRoot = stored.Height(), stored.resultExtent.Frontier.Root()
+	}
 	joiner := &joiner{ctx: ctx, JoinOptions: join, options: options, failureCounts: make([]atomic.Int64, len(join.Peers))}
 	store, err := Open(options)
 	if err == nil && store.Height() == 0 {
@@ -125,8 +130,20 @@ func (joiner *joiner) buildStore() error {
 	if err := joiner.store.files.LoadChunks(); err != nil {
 		return err
 	}
+	fetchTables := joiner.fetchLiveRows
+	if joiner.isFromBase {
+		fetchTables = joiner.fetchBaseTables
+	}
+	if err := fetchTables(plan.tables); err != nil {
+		return err
+	}
+	return joiner.commitPlan(plan)
+}
+
+// fetchLiveRows starts with the catalog, which defines the indexes of the other tables.
+func (joiner *joiner) fetchLiveRows(tables []*joinedTable) error {
 	var catalogTables, otherTables []*joinedTable
-	for _, joined := range plan.tables {
+	for _, joined := range tables {
 		if slices.Contains(catalog.ListSourceTables(), joined.id) {
 			catalogTables = append(catalogTables, joined)
 		} else if !joined.isDropped {
@@ -136,31 +153,29 @@ func (joiner *joiner) buildStore() error {
 	if err := joiner.fetchTables(catalogTables, catalog.NewEmpty()); err != nil {
 		return err
 	}
-	objects := catalog.NewEmpty()
-	if !joiner.isFromBase {
-		if objects, err = joiner.loadCatalog(catalogTables); err != nil {
-			return err
-		}
-	}
-	if err := joiner.fetchTables(otherTables, objects); err != nil {
+	objects, err := joiner.loadCatalog(catalogTables)
+	if err != nil {
 		return err
 	}
-	return joiner.commitPlan(plan)
+	return joiner.fetchTables(otherTables, objects)
 }
 
 func (joiner *joiner) fetchPlan() (encoded []byte, err error) {
 	var baseErr error
 	for ordinal := 0; ordinal < joiner.NearPeerCount && joiner.canJoinFromBase() && encoded == nil; ordinal++ {
-		if encoded, err = joiner.fetchPlanFrom(joiner.Peers[ordinal], true); err != nil {
+		if encoded, err = joiner.fetchPlanFrom(joiner.Peers[ordinal], PlanFromBase); err != nil {
 			baseErr = errors.Join(baseErr, fmt.Errorf("from a base, %v: %s", joiner.Peers[ordinal], err.Error()))
 		}
 	}
 	if baseErr != nil {
 		joiner.options.Logger.Info("cannot join from a base", "error", baseErr)
 	}
-	if encoded == nil {
+	if kind := PlanLiveRows; encoded == nil {
+		if joiner.Inventory != nil {
+			kind = PlanComplete
+		}
 		err = joiner.tryPeers(func(peer Peer) (err error) {
-			encoded, err = joiner.fetchPlanFrom(peer, false)
+			encoded, err = joiner.fetchPlanFrom(peer, kind)
 			return err
 		})
 	}
@@ -172,7 +187,7 @@ func (joiner *joiner) fetchPlan() (encoded []byte, err error) {
 }
 
 // fetchPlanFrom starts over with an empty store. The result is nil after an error.
-func (joiner *joiner) fetchPlanFrom(peer Peer, isFromBase bool) ([]byte, error) {
+func (joiner *joiner) fetchPlanFrom(peer Peer, kind PlanKind) ([]byte, error) {
 	if err := errors.Join(joiner.store.Close(), durable.RemoveDirectory(joiner.options.FS, joiner.options.Directory)); err != nil {
 		return nil, err
 	}
@@ -183,10 +198,13 @@ func (joiner *joiner) fetchPlanFrom(peer Peer, isFromBase bool) ([]byte, error) 
 	joiner.store = store
 	defer store.SuspendPacing()()
 	var plan *joinPlan
-	err = peer.FetchJoinPlan(PlanRequest{joiner.RootHeight, isFromBase}, func(stream io.Reader) (err error) {
-		plan, err = store.importJoinPlan(stream, basePoint{joiner.RootHeight, joiner.ResultRoot}, isFromBase)
+	err = peer.FetchJoinPlan(PlanRequest{joiner.RootHeight, kind}, func(stream io.Reader) (err error) {
+		plan, err = store.importJoinPlan(stream, basePoint{joiner.RootHeight, joiner.ResultRoot}, kind)
 		return err
 	})
+	if err == nil && kind == PlanComplete {
+		err = joiner.Inventory.completePlan(plan)
+	}
 	if err == nil {
 		err = joiner.checkPlan(plan)
 	}
@@ -196,14 +214,16 @@ func (joiner *joiner) fetchPlanFrom(peer Peer, isFromBase bool) ([]byte, error) 
 	return plan.encode(), nil
 }
 
-func (joined *joinedTable) getPruning() tablePruning {
+func (joiner *joiner) getPruning(joined *joinedTable) tablePruning {
 	switch versionCount := joined.extent.RecordCount(); {
 	case joined.isDropped:
 		return tablePruning{joined.prefix, discardedTable, discardedTable, false}
 	case keepsAllVersions(joined.id): // It has no secondary index, and anchors only save time.
 		return tablePruning{}
+	case joiner.Inventory != nil:
+		return tablePruning{prefix: joined.prefix, isEvicted: joined.isEvicted}
 	default:
-		return tablePruning{joined.prefix, versionCount, versionCount, len(joined.objects) > 0}
+		return tablePruning{joined.prefix, versionCount, versionCount, joined.isEvicted}
 	}
 }
 
@@ -211,12 +231,13 @@ func (joined *joinedTable) getPruning() tablePruning {
 func (joiner *joiner) loadCatalog(tables []*joinedTable) (*catalog.Catalog, error) {
 	snapshot := &Snapshot{}
 	for _, joined := range tables {
-		snapshot.tables = append(snapshot.tables, joiner.store.addTable(joined.tableManifest, joined.getPruning()).getCounts())
+		snapshot.tables = append(snapshot.tables, joiner.store.addTable(joined.tableManifest, joiner.getPruning(joined)).getCounts())
 	}
 	return snapshot.loadCatalog()
 }
 
-func (joiner *joiner) commitPlan(plan *joinPlan) error {
+// appendBaseResult completes the result log of a pruned store, now that the row counts are known.
+func (joiner *joiner) appendBaseResult(plan *joinPlan) error {
 	record := resultRecord{leaf: plan.leaf, isComplete: true}
 	for _, joined := range plan.tables {
 		record.tables = tableResult{TableSummary: joined.getSummary(), rowCount: joined.rowCount}.append(record.tables)
@@ -225,24 +246,42 @@ func (joiner *joiner) commitPlan(plan *joinPlan) error {
 	if err := results.Append(record.appendPayload(nil)); err != nil {
 		return err
 	}
-	resultExtent := results.CopyExtent()
-	if err := errors.Join(results.Flush(&resultExtent), joiner.store.setIndexesCounted(joiner.isFromBase), durable.SyncDirectory(joiner.options.FS, joiner.store.getLogDirectory())); err != nil {
+	plan.resultExtent = results.CopyExtent()
+	return results.Flush(&plan.resultExtent)
+}
+
+func (joiner *joiner) commitPlan(plan *joinPlan) (err error) {
+	store, baseHeight, runLists := joiner.store, plan.leaf.Height, keyrun.AppendBaseRuns(nil, plan.runs)
+	var writeResultHashes func(*lsm.Writer)
+	if joiner.Inventory == nil {
+		err = joiner.appendBaseResult(plan)
+	} else {
+		baseHeight, runLists = 0, joiner.Inventory.runLists
+		writeResultHashes, err = joiner.Inventory.installResults(store)
+	}
+	if err := errors.Join(err, store.setIndexesCounted(joiner.isFromBase), durable.SyncDirectory(joiner.options.FS, store.getLogDirectory())); err != nil {
 		return err
 	}
-	return joiner.store.lsm.Commit(uint64(plan.leaf.Height), func(writer *lsm.Writer) {
-		writeResultManifest(writer, storeFormat{prunedFormatVersion, plan.leaf.Height + 1}, &resultExtent)
+	return store.lsm.Commit(uint64(plan.leaf.Height), func(writer *lsm.Writer) {
+		writeResultManifest(writer, storeFormat{prunedFormatVersion, plan.leaf.Height + 1}, &plan.resultExtent)
 		for _, joined := range plan.tables {
 			writer.Set(newSpace(spaceManifest, 0, 0), canon.AppendUint64(nil, joined.id), joined.encode())
 		}
-		writer.Set(newSpace(spacePruning, 0, 0), nil, encodeBase(plan.leaf.Height, &plan.resultPrefix))
+		writer.Set(newSpace(spacePruning, 0, 0), nil, encodeBase(baseHeight, &plan.resultPrefix))
 		for _, joined := range plan.tables {
-			writer.Set(newSpace(spacePruning, 0, 0), canon.AppendUint64(nil, joined.id), new(joined.getPruning()).encode())
+			writer.Set(newSpace(spacePruning, 0, 0), canon.AppendUint64(nil, joined.id), new(joiner.getPruning(joined)).encode())
+		}
+		if joiner.Inventory != nil {
+			writeResultHashes(writer)
 		}
 		for _, joined := range plan.tables {
 			writeObjects(writer, joined.id, joined.objects)
 		}
+		if joiner.Inventory != nil {
+			(&boundaryTracker{role: BuildsBaseRuns}).writeRecord(writer)
+		}
 		if joiner.isFromBase {
-			writer.Set(newSpace(spaceBaseRuns, 0, 0), runListKey, keyrun.AppendBaseRuns(nil, plan.runs))
+			writer.Set(newSpace(spaceBaseRuns, 0, 0), runListKey, runLists)
 		}
 	})
 }

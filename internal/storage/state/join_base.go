@@ -1,27 +1,48 @@
 package state
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/storage/state/bitmap"
+	"github.com/vinterhall/vinterdb/internal/storage/state/coldlog"
+	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
+	"github.com/vinterhall/vinterdb/proof/merkle"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // A store that adopts base runs and has Options.MaxLocalBytes joins from a base: at the last boundary of a list of runs in
 // effect, which then are its whole indexes. It reads no offloaded version and sorts nothing. Such a plan is a durable record
 // with that list, and a join plan for its boundary. It must come from the party's own nodes, because no root covers its row counts.
+// A store that builds base runs takes the list and the row counts from its Inventory instead.
+
+// PlanKind says where a join plan starts, and what it omits.
+type PlanKind uint8
+
+const (
+	// PlanLiveRows starts with the conflict window of PlanRequest.RootHeight.
+	PlanLiveRows PlanKind = iota
+	// PlanFromBase starts at the last boundary in effect there.
+	PlanFromBase
+	// PlanComplete starts at PlanRequest.RootHeight, and has the dropped tables too. It has no list of runs, and any party can supply it.
+	PlanComplete
+)
 
 // PlanRequest selects a join plan.
 type PlanRequest struct {
 	RootHeight proof.Height
-	IsFromBase bool
+	Kind       PlanKind
 }
 
 // indexBytesPerRow is a low estimate of a row's local index entries, with the runs from which a join merges them.
@@ -50,18 +71,72 @@ func (joiner *joiner) canJoinFromBase() bool {
 
 // checkPlan refuses a plan that the store could not finish.
 func (joiner *joiner) checkPlan(plan *joinPlan) error {
-	if maxBytes := joiner.options.MaxLocalBytes; len(plan.runs) == 0 && maxBytes > 0 && plan.liveCount*indexBytesPerRow > maxBytes {
-		return fmt.Errorf("the indexes of %d rows exceed the local limit of %d MiB, so the join needs base runs from the party's verifier", plan.liveCount, maxBytes>>20)
+	var liveCount uint64
+	for _, joined := range plan.tables {
+		liveCount += joined.liveCount
+	}
+	if maxBytes := joiner.options.MaxLocalBytes; len(plan.runs) == 0 && maxBytes > 0 && liveCount*indexBytesPerRow > maxBytes {
+		return fmt.Errorf("the indexes of %d rows exceed the local limit of %d MiB, so the join needs base runs from the party's verifier", liveCount, maxBytes>>20)
 	}
 	if len(plan.runs) > 0 && plan.runs[len(plan.runs)-1].LastHeight != plan.leaf.Height {
 		return fmt.Errorf("%w: the base runs do not end at height=%d", ErrUnauthentic, plan.leaf.Height)
 	}
+	var downloads errgroup.Group
 	for _, run := range plan.runs {
-		if _, err := joiner.store.baseRuns.storage.Open(joiner.ctx, run); err != nil {
-			return errors.New(err.Error()) // The join's own files are intact.
+		downloads.Go(func() error {
+			_, err := joiner.store.baseRuns.storage.Open(joiner.ctx, run)
+			return err
+		})
+	}
+	if err := downloads.Wait(); err != nil {
+		return errors.New(err.Error()) // The join's own files are intact.
+	}
+	return nil
+}
+
+// writeBlocks writes one record per block up to end: its nodes of coldlog.KeptLevel, and the leaves of its live bitmap.
+func (exporter planExporter) writeBlocks(target *tableStore, end uint64, liveBits *bitmap.Tree) error {
+	var record []byte
+	for first := uint64(0); first < end; record = record[:0] {
+		blockEnd := first + 1<<findMaxObjectLevel(first, end)
+		for index := first >> coldlog.KeptLevel; index < blockEnd>>coldlog.KeptLevel; index++ {
+			node, err := exporter.store.readNode(target.getLogID(), target.log, coldlog.KeptLevel, index)
+			if record = append(record, node[:]...); err != nil {
+				return err
+			}
+		}
+		for ; first < blockEnd; first += proof.BitmapLeafBits {
+			leaf, err := liveBits.ReadLeaf(first / proof.BitmapLeafBits)
+			if record = append(record, leaf[:]...); err != nil {
+				return err
+			}
+		}
+		if err := exporter.writeRecord(record); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// importBlock takes a record of writeBlocks. The table's roots verify it later.
+func (joined *joinedTable) importBlock(record *canon.Reader, level uint8, liveBits *bitmapBuilder) error {
+	firstNode := len(joined.nodes)
+	for range 1 << (level - coldlog.KeptLevel) {
+		joined.nodes = append(joined.nodes, proof.ReadHash(record))
+	}
+	block := recordlog.Subtree{First: joined.prefix.End(), Level: level, Root: merkle.ComputeRoot(joined.nodes[firstNode:])}
+	joined.prefix.Segments = append(joined.prefix.Segments, recordlog.Segment{Subtree: block})
+	for liveBits.tree.Size() < block.End() {
+		var leaf proof.BitmapLeaf
+		record.ReadInto(leaf[:])
+		for offset := 0; offset < len(leaf); offset += 8 {
+			joined.liveCount += uint64(bits.OnesCount64(binary.LittleEndian.Uint64(leaf[offset:])))
+		}
+		if err := liveBits.tree.AppendLeaf(&leaf); err != nil {
+			return err
+		}
+	}
+	return liveBits.commitIfDue()
 }
 
 // CheckJoinedRuns follows the import of the heights after a join. It checks that each active base run has been in effect since

@@ -20,7 +20,8 @@ import (
 //	          up to that height, those leaves, the cover up to the trusted root, and the list of proof.TableSummary
 //	then, for each table:
 //	dropped   a bool. A dropped table has no live version in the plan
-//	subtrees  one each, up to getPrefixEnd: its level, its root and the indexes of its live versions
+//	subtrees  one each, up to getPrefixEnd: its level, its root and the indexes of its live versions. From a base,
+//	          a table that is not dropped has the records of writeBlocks instead
 //	versions  one for each later version: a bool that says whether it is live, and its payload
 //	then:
 //	rows      each table's row count. No root covers it, so it is used only for dropped tables and from a base.
@@ -36,14 +37,20 @@ func getPrefixEnd(summary *proof.TableSummary) uint64 {
 	return alignToPrefix(summary.VersionCount)
 }
 
-// ExportJoinPlan writes a plan whose base is the start of the conflict window at request.RootHeight, or the
-// last boundary in effect there.
-func (store *Store) ExportJoinPlan(output io.Writer, request PlanRequest) error {
-	rootHeight := request.RootHeight
-	height, err := store.FindWindowBase(rootHeight)
-	if err == nil && request.IsFromBase {
-		height, err = store.writeBaseRuns(output, height)
+func (store *Store) findPlanHeight(output io.Writer, request PlanRequest) (proof.Height, error) {
+	if request.Kind == PlanComplete {
+		return request.RootHeight, store.Snapshot().checkApplied(request.RootHeight)
 	}
+	height, err := store.FindWindowBase(request.RootHeight)
+	if err != nil || request.Kind == PlanLiveRows {
+		return height, err
+	}
+	return store.writeBaseRuns(output, height)
+}
+
+// ExportJoinPlan writes the plan that request selects.
+func (store *Store) ExportJoinPlan(output io.Writer, request PlanRequest) error {
+	height, err := store.findPlanHeight(output, request)
 	if err != nil {
 		return err
 	}
@@ -54,7 +61,7 @@ func (store *Store) ExportJoinPlan(output io.Writer, request PlanRequest) error 
 	if err != nil {
 		return err
 	}
-	header, err := store.encodePlanHeader(height, rootHeight, summaries)
+	header, err := store.encodePlanHeader(height, request.RootHeight, summaries)
 	if err != nil {
 		return err
 	}
@@ -62,7 +69,7 @@ func (store *Store) ExportJoinPlan(output io.Writer, request PlanRequest) error 
 	if err != nil {
 		return err
 	}
-	exporter := planExporter{store, snapshot, bufio.NewWriterSize(output, planBufferBytes)}
+	exporter := planExporter{store, snapshot, request.Kind, bufio.NewWriterSize(output, planBufferBytes)}
 	err = exporter.writeRecord(header)
 	var rowCounts []byte
 	for index := 0; index < len(summaries) && err == nil; index++ {
@@ -107,6 +114,7 @@ func (store *Store) encodePlanHeader(height, rootHeight proof.Height, summaries 
 type planExporter struct {
 	store    *Store
 	snapshot *Snapshot
+	kind     PlanKind
 	output   *bufio.Writer
 }
 
@@ -121,7 +129,10 @@ func (exporter planExporter) writeTable(summary *proof.TableSummary) error {
 	if err != nil {
 		return err
 	}
-	isDropped = isDropped && prefixEnd > 0 // Pruning keeps a small table too.
+	if exporter.kind == PlanComplete && target.isDiscarded() {
+		return fmt.Errorf("table=%d: %w", target.id, recordlog.ErrPruned)
+	}
+	isDropped = isDropped && prefixEnd > 0 && exporter.kind != PlanComplete // Pruning keeps a small table too.
 	if err := exporter.writeRecord(canon.AppendBool(nil, isDropped)); err != nil {
 		return err
 	}
@@ -134,7 +145,11 @@ func (exporter planExporter) writeTable(summary *proof.TableSummary) error {
 		defer opened.Close()
 		liveBits = opened.tree
 	}
-	if err := exporter.writeSubtrees(target, prefixEnd, liveBits); err != nil {
+	writePrefix := exporter.writeBlocks
+	if isDropped || exporter.kind == PlanLiveRows {
+		writePrefix = exporter.writeSubtrees
+	}
+	if err := writePrefix(target, prefixEnd, liveBits); err != nil {
 		return err
 	}
 	reader := target.newVersionReader()

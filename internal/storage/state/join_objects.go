@@ -2,46 +2,27 @@ package state
 
 import (
 	"errors"
-	"fmt"
 
-	"github.com/vinterhall/vinterdb/internal/storage/state/bitmap"
 	"github.com/vinterhall/vinterdb/internal/storage/state/coldlog"
 	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // With Options.MaxLocalBytes, a join takes the versions of a large table from the party's objects, and stores no segments for them.
 // It writes the objects that the archive lacks, because the live versions could exceed the limit.
 
-// findObjects sets the length of joined.objects to the number of its first subtrees that can be objects.
-func (joiner *joiner) findObjects(joined *joinedTable, liveBits *bitmap.Tree) error {
-	if joiner.options.MaxLocalBytes == 0 || keepsLiveVersions(joined.id) || len(joined.prefix.Segments) == 0 {
-		return nil
-	}
-	encoded, err := joiner.runOnce(fmt.Sprintf("objects-%d", joined.id), func() ([]byte, error) {
-		count, err := joiner.countObjects(joined, liveBits)
-		return canon.AppendCount(nil, count), err
-	})
-	reader := canon.NewReader(encoded)
-	joined.objects = make([]coldlog.Description, min(reader.ReadUvarint(), uint64(len(joined.prefix.Segments))))
-	return err
+func (joiner *joiner) isLargeTable(id table.ID, liveCount uint64) bool {
+	maxBytes := joiner.options.MaxLocalBytes
+	return maxBytes > 0 && !keepsLiveVersions(id) && liveCount > maxBytes/smallTablesPerLimit/defaultRecordBytes
 }
 
-func (joiner *joiner) countObjects(joined *joinedTable, liveBits *bitmap.Tree) (count int, _ error) {
-	segments, maxSmallCount := joined.prefix.Segments, joiner.options.MaxLocalBytes/smallTablesPerLimit/defaultRecordBytes
-	for liveCount, ordinal := uint64(0), 0; liveCount <= maxSmallCount; ordinal++ {
-		if ordinal == len(segments) {
-			return 0, nil
-		}
-		indexes, err := listSetBits(liveBits, segments[ordinal].First, segments[ordinal].End())
-		if err != nil {
-			return 0, err
-		}
-		liveCount += uint64(len(indexes))
-	}
-	for count < len(segments) && coldlog.Subtree(segments[count].Subtree).IsValid() {
+// findObjects sets the length of joined.objects to the number of its first subtrees that can be objects.
+func (joiner *joiner) findObjects(joined *joinedTable) {
+	segments, count := joined.prefix.Segments, 0
+	for joiner.isLargeTable(joined.id, joined.liveCount) && count < len(segments) && coldlog.Subtree(segments[count].Subtree).IsValid() {
 		count++
 	}
-	return count, nil
+	joined.objects, joined.isEvicted = make([]coldlog.Description, count), count > 0
 }
 
 // readObject passes the versions at indexes to addVersion, and returns the encoded description of the part's object.
@@ -67,7 +48,8 @@ func (part *tablePart) readObject(subtree coldlog.Subtree, indexes []uint64) (_ 
 		description, err = readVersions()
 	}
 	if (err != nil || !exists) && !isArchiveOutage(err) && ctx.Err() == nil {
-		if err = part.joiner.tryPeers(func(peer Peer) error { return part.joiner.store.copyObject(ctx, log, part.table.id, subtree, peer) }); err == nil {
+		options := coldlog.WriterOptions{Subtree: subtree, IsRepair: true}
+		if err = part.joiner.tryPeers(func(peer Peer) error { return part.joiner.store.copyObject(ctx, log, part.table.id, options, peer) }); err == nil {
 			description, err = readVersions()
 		}
 	}

@@ -35,9 +35,8 @@ type joinPlan struct {
 	resultPrefix recordlog.Prefix
 	resultExtent recordlog.Extent
 	tables       []*joinedTable
-	// runs is empty unless the plan is from a base. liveCount is not stored.
-	runs      []keyrun.BaseRun
-	liveCount uint64
+	// runs is empty unless the plan is from a base.
+	runs []keyrun.BaseRun
 }
 
 // joinedTable has segments without records, and no rows, until they are fetched.
@@ -45,8 +44,13 @@ type joinedTable struct {
 	tableManifest
 	prefix    recordlog.Prefix
 	isDropped bool
-	// objects take the place of the first segments.
-	objects []coldlog.Description
+	// liveCount is that of the prefix. nodes has its nodes of coldlog.KeptLevel, if the plan is from a base.
+	liveCount uint64
+	nodes     []proof.Hash
+
+	// If isEvicted, the objects take the place of the first segments.
+	objects   []coldlog.Description
+	isEvicted bool
 }
 
 func (plan *joinPlan) encode() []byte {
@@ -55,6 +59,7 @@ func (plan *joinPlan) encode() []byte {
 	for _, joined := range plan.tables {
 		buffer = append(canon.AppendUvarint(buffer, joined.id), joined.encode()...)
 		buffer = canon.AppendBool(recordlog.AppendPrefix(buffer, &joined.prefix), joined.isDropped)
+		buffer = proof.AppendHashes(canon.AppendUvarint(buffer, joined.liveCount), joined.nodes)
 	}
 	return buffer
 }
@@ -65,7 +70,9 @@ func decodeJoinPlan(encoded []byte) (*joinPlan, error) {
 	plan.runs = keyrun.ReadBaseRuns(&reader)
 	for reader.Remaining() > 0 {
 		manifest := readTableManifest(&reader, table.ID(reader.ReadUvarint()))
-		plan.tables = append(plan.tables, &joinedTable{manifest, recordlog.ReadPrefix(&reader), reader.ReadBool(), nil})
+		plan.tables = append(plan.tables, &joinedTable{
+			tableManifest: manifest, prefix: recordlog.ReadPrefix(&reader), isDropped: reader.ReadBool(), liveCount: reader.ReadUvarint(), nodes: proof.ReadHashes(&reader),
+		})
 	}
 	return plan, reader.Finish()
 }
@@ -74,6 +81,7 @@ func decodeJoinPlan(encoded []byte) (*joinPlan, error) {
 type planImporter struct {
 	store  *Store
 	stream io.Reader
+	kind   PlanKind
 	plan   joinPlan
 	// isTombstone has the keys of the live tombstones among the table definitions, which precede every user table.
 	isTombstone map[string]bool
@@ -84,10 +92,10 @@ type planImporter struct {
 	logFlushes      errgroup.Group
 }
 
-func (store *Store) importJoinPlan(stream io.Reader, trusted basePoint, isFromBase bool) (*joinPlan, error) {
-	importer := &planImporter{store: store, stream: bufio.NewReaderSize(stream, planBufferBytes), isTombstone: map[string]bool{}}
+func (store *Store) importJoinPlan(stream io.Reader, trusted basePoint, kind PlanKind) (*joinPlan, error) {
+	importer := &planImporter{store: store, stream: bufio.NewReaderSize(stream, planBufferBytes), kind: kind, isTombstone: map[string]bool{}}
 	importer.logFlushes.SetLimit(MaxJoinRequests)
-	if isFromBase {
+	if kind == PlanFromBase {
 		if err := importer.importBaseRuns(); err != nil {
 			return &importer.plan, err
 		}
@@ -124,13 +132,13 @@ func (importer *planImporter) commitPendingBitmaps() error {
 func (importer *planImporter) importRowCounts() error {
 	err := importer.readRecord(func(record *canon.Reader) error {
 		for _, joined := range importer.plan.tables {
-			if rowCount := record.ReadUvarint(); joined.isDropped || len(importer.plan.runs) > 0 {
+			if rowCount := record.ReadUvarint(); joined.isDropped || importer.kind == PlanFromBase {
 				joined.rowCount = rowCount
 			}
 		}
 		return nil
 	})
-	if errors.Is(err, io.EOF) && len(importer.plan.runs) == 0 {
+	if errors.Is(err, io.EOF) && importer.kind == PlanLiveRows {
 		return nil
 	}
 	return err
@@ -151,7 +159,9 @@ func (importer *planImporter) readRecord(readContent func(*canon.Reader) error) 
 
 func (importer *planImporter) importHeader(header *canon.Reader, trusted basePoint) ([]proof.TableSummary, error) {
 	height := header.ReadUvarint()
-	if height == 0 {
+	if importer.kind == PlanComplete && height != uint64(trusted.height) {
+		return nil, fmt.Errorf("%w: expected a plan at height=%d, actual %d", ErrUnauthentic, trusted.height, height)
+	} else if height == 0 {
 		return nil, nil
 	}
 	prefixEnd := alignToPrefix(height - 1)
@@ -179,7 +189,9 @@ func (importer *planImporter) importHeader(header *canon.Reader, trusted basePoi
 	if rootErr != nil || uint64(leaf.Height) != height || proof.ComputeStateDigest(summaries) != leaf.StateDigest {
 		return nil, fmt.Errorf("%w: the tables at height=%d do not lead to result root %s", ErrUnauthentic, height, trusted.resultRoot)
 	}
-	importer.plan.leaf, importer.plan.resultExtent = leaf, log.CopyExtent()
+	if importer.plan.leaf, importer.plan.resultExtent = leaf, log.CopyExtent(); importer.kind == PlanComplete {
+		return summaries, nil // The inventory has the results.
+	}
 	return summaries, errors.Join(err, log.Flush(&importer.plan.resultExtent))
 }
 
@@ -188,14 +200,17 @@ func (importer *planImporter) importTable(summary *proof.TableSummary) error {
 	importer.plan.tables = append(importer.plan.tables, joined)
 	liveBits := newBitmapBuilder(importer.store, summary.Table)
 	err := importer.readRecord(func(record *canon.Reader) error {
-		joined.isDropped = record.ReadBool()
-		if joined.isDropped && !importer.isTombstone[string(catalog.EncodeTableKey(joined.id))] && !catalog.IsExpiredKeyBucket(joined.id, importer.highestID) {
-			return fmt.Errorf("%w: the table is not dropped", ErrUnauthentic)
+		isDropped := importer.isTombstone[string(catalog.EncodeTableKey(joined.id))] || catalog.IsExpiredKeyBucket(joined.id, importer.highestID)
+		if joined.isDropped = record.ReadBool(); joined.isDropped && (!isDropped || importer.kind == PlanComplete) {
+			return fmt.Errorf("%w: the plan omits a table that it must have", ErrUnauthentic)
 		}
 		return nil
 	})
 	for prefixEnd := getPrefixEnd(summary); joined.prefix.End() < prefixEnd && err == nil; {
 		err = importer.readRecord(func(record *canon.Reader) error {
+			if importer.kind != PlanLiveRows && !joined.isDropped {
+				return joined.importBlock(record, findMaxObjectLevel(joined.prefix.End(), prefixEnd), liveBits)
+			}
 			subtree := recordlog.Subtree{First: joined.prefix.End(), Level: record.ReadUint8(), Root: proof.ReadHash(record)}
 			if !subtree.IsValid() || subtree.End() > prefixEnd {
 				return fmt.Errorf("%w: no subtree has first=%d and level=%d", ErrUnauthentic, subtree.First, subtree.Level)
@@ -205,7 +220,7 @@ func (importer *planImporter) importTable(summary *proof.TableSummary) error {
 			if joined.isDropped {
 				return nil
 			}
-			importer.plan.liveCount += uint64(len(indexes))
+			joined.liveCount += uint64(len(indexes))
 			return liveBits.extendTo(subtree.End(), indexes)
 		})
 	}
@@ -296,11 +311,18 @@ func (builder *bitmapBuilder) extendTo(end uint64, setIndexes []uint64) (err err
 		for ; len(setIndexes) > 0 && setIndexes[0] < leafEnd && err == nil; setIndexes = setIndexes[1:] {
 			err = tree.SetBit(setIndexes[0], true)
 		}
-		if err == nil && tree.Size()-builder.committedSize >= bitsPerCommit {
-			err = builder.store.commitBitmaps(builder)
+		if err == nil {
+			err = builder.commitIfDue()
 		}
 	}
 	return err
+}
+
+func (builder *bitmapBuilder) commitIfDue() error {
+	if builder.tree.Size()-builder.committedSize < bitsPerCommit {
+		return nil
+	}
+	return builder.store.commitBitmaps(builder)
 }
 
 func (store *Store) commitBitmaps(builders ...*bitmapBuilder) error {

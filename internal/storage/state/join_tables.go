@@ -57,10 +57,7 @@ func (joiner *joiner) fetchTables(tables []*joinedTable, objects *catalog.Catalo
 	for _, joined := range largestFirst {
 		var fetchedCount atomic.Int64
 		parts := joiner.listParts(joined, objects)
-		if err := joiner.findObjects(joined, parts[0].liveBits); err != nil {
-			tasks.Go(func() error { return err })
-			break
-		}
+		joiner.findObjects(joined)
 		for ordinal := 0; ordinal < len(parts) && ctx.Err() == nil; ordinal++ {
 			fetchSlots <- struct{}{}
 			tasks.Go(func() error {
@@ -213,9 +210,6 @@ func (part *tablePart) fetchVersions() (description []byte, _ error) {
 		return nil, err
 	}
 	subtree := prefix.Segments[part.ordinal].Subtree
-	if part.ordinal < len(part.table.objects) && part.joiner.isFromBase {
-		return part.readObject(coldlog.Subtree(subtree), nil)
-	}
 	indexes, err := listSetBits(part.liveBits, subtree.First, subtree.End())
 	if err != nil {
 		return nil, err

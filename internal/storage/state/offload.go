@@ -108,6 +108,14 @@ func (store *Store) getObjectBytes() uint64 {
 	return min(max(cmp.Or(store.options.MaxLocalBytes/objectsPerLimit, maxObjectRecordBytes), minObjectBytes), maxObjectRecordBytes)
 }
 
+// chooseMaxObjectBytes returns coldlog.WriterOptions.MaxBytes for a subtree that may be split instead.
+func chooseMaxObjectBytes(subtree coldlog.Subtree) int {
+	if subtree.Level == coldlog.MinLevel {
+		return 0
+	}
+	return 2 * maxObjectRecordBytes
+}
+
 // findMaxObjectLevel returns the level of the largest object from first that ends at or before end. Both are aligned prefix ends.
 func findMaxObjectLevel(first, end uint64) uint8 {
 	return uint8(min(coldlog.MaxLevel, bits.TrailingZeros64(first), bits.Len64(end-first)-1))
@@ -241,8 +249,8 @@ func (target *tableStore) runOffloadTask(ctx context.Context, task offloadTask) 
 		store.options.Logger.Warn("replacing a damaged archive object", "table", target.id, "error", err)
 	}
 	options := coldlog.WriterOptions{Subtree: task.Subtree, IsRepair: task.exists}
-	if task.Level > coldlog.MinLevel && !task.exists {
-		options.MaxBytes = 2 * maxObjectRecordBytes
+	if !task.exists {
+		options.MaxBytes = chooseMaxObjectBytes(task.Subtree)
 	}
 	if description, err = target.writeObject(ctx, options, throttle); err == nil {
 		store.offloader.writtenCount.Add(1)

@@ -48,7 +48,9 @@ func (store *Store) serveRecords(request *canon.Reader, baseHeight proof.Height)
 	for index := first; index-first < maxCount && index < tree.size && len(reply) < readthrough.MaxReplyBytes; index++ {
 		payload, err := cursor.ReadRecord(index)
 		height := proof.Height(index + 1)
-		if id != resultLogID {
+		if id == resultLogID && err == nil {
+			err = store.checkSealedResult(index)
+		} else if id != resultLogID {
 			reader := store.Snapshot().getCounts(table.ID(id - 1)).table.newVersionReader()
 			if err == nil {
 				err = reader.decodeVersion(index, payload)

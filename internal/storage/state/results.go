@@ -140,6 +140,9 @@ func (store *Store) readResultRecord(height proof.Height, detail resultDetail) (
 	}
 	cursor := store.results.NewCursor()
 	payload, err := cursor.ReadRecord(uint64(height) - 1)
+	if err == nil {
+		err = store.checkSealedResult(uint64(height) - 1)
+	}
 	if isArchiveOutage(err) {
 		payload, err = store.getSubstitute(ResultLog, uint64(height)-1, err)
 	}

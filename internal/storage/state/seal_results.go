@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -45,9 +46,13 @@ func (store *Store) sealResults(ctx context.Context, height proof.Height) (isDon
 	return isDone && end == maxEnd, err
 }
 
-func (store *Store) exportResultPatch(firstIndex uint64) (patch []byte, _ error) {
-	for ordinal := range uint64(recordlog.GroupLength) {
-		record, err := store.readResultRecord(proof.Height(firstIndex+ordinal+1), detailAll)
+func (store *Store) exportResultPatch(firstIndex uint64) ([]byte, error) {
+	return store.encodeResults(firstIndex, firstIndex+recordlog.GroupLength)
+}
+
+func (store *Store) encodeResults(firstIndex, endIndex uint64) (patch []byte, _ error) {
+	for index := firstIndex; index < endIndex; index++ {
+		record, err := store.readResultRecord(proof.Height(index+1), detailAll)
 		if err != nil {
 			return nil, err
 		}
@@ -56,14 +61,71 @@ func (store *Store) exportResultPatch(firstIndex uint64) (patch []byte, _ error)
 	return patch, nil
 }
 
-func (store *Store) decodeResultPatch(firstIndex uint64, patch []byte) (payloads [][]byte, _ error) {
+// HashResults returns a hash of the whole records up to height, which is equal in all complete stores. It reads no sealed record
+// except those of the last group.
+func (store *Store) HashResults(ctx context.Context, height proof.Height) (proof.Hash, error) {
+	if err := store.Snapshot().checkApplied(height); err != nil || store.BaseHeight() > 0 {
+		return proof.Hash{}, cmp.Or(err, recordlog.ErrPruned)
+	}
+	hash, index := sha256.New(), uint64(0)
+	sealedEnd := min(store.results.GetPrefix().End(), uint64(height)/recordlog.GroupLength*recordlog.GroupLength)
+	err := store.lsm.VisitRange(newSpace(spaceResultHash, 0, 0), nil, canon.AppendUint64(nil, sealedEnd), func(_, groupHash []byte) {
+		hash.Write(groupHash)
+		index += recordlog.GroupLength
+	})
+	if err == nil && index != sealedEnd {
+		err = fmt.Errorf("expected the hashes of %d sealed results, actual %d", sealedEnd, index)
+	}
+	for ; index < uint64(height) && err == nil; index += recordlog.GroupLength {
+		var patch []byte
+		patch, err = store.encodeResults(index, min(index+recordlog.GroupLength, uint64(height)))
+		hash.Write(new(sha256.Sum256(patch))[:])
+		err = cmp.Or(err, ctx.Err())
+	}
+	return proof.Hash(hash.Sum(nil)), err
+}
+
+// checkSealedResult compares the group of a sealed record with its hash, because the stubs may be another party's.
+func (store *Store) checkSealedResult(index uint64) error {
+	firstIndex := index / recordlog.GroupLength * recordlog.GroupLength
+	if prefix := store.results.GetPrefix(); !prefix.IsSealed || index >= prefix.End() {
+		return nil
+	} else if _, isChecked := store.checkedResultGroups.Get(firstIndex); isChecked {
+		return nil
+	}
+	var patch []byte
+	cursor := store.results.NewCursor()
+	for ordinal := range uint64(recordlog.GroupLength) {
+		payload, err := cursor.ReadRecord(firstIndex + ordinal)
+		if err != nil {
+			return err
+		}
+		patch = canon.AppendBytes(patch, payload)
+	}
+	err := store.compareResultPatch(firstIndex, patch)
+	if errors.Is(err, ErrUnauthentic) {
+		return &recordlog.CorruptionError{LogName: "results", Index: index, Cause: fmt.Errorf("%w: %s", ErrCorrupt, err.Error())}
+	} else if err == nil {
+		store.checkedResultGroups.Put(firstIndex, nil)
+	}
+	return err
+}
+
+func (store *Store) compareResultPatch(firstIndex uint64, patch []byte) error {
 	var expected []byte
 	lower, upper := canon.AppendUint64(nil, firstIndex), canon.AppendUint64(nil, firstIndex+1)
 	if err := store.lsm.VisitRange(newSpace(spaceResultHash, 0, 0), lower, upper, func(_, hash []byte) { expected = bytes.Clone(hash) }); err != nil {
-		return nil, err
+		return err
 	}
 	if actual := sha256.Sum256(patch); !bytes.Equal(expected, actual[:]) {
-		return nil, fmt.Errorf("%w: expected hash %x of the results from height=%d, actual %x", ErrUnauthentic, expected, firstIndex+1, actual)
+		return fmt.Errorf("%w: expected hash %x of the results from height=%d, actual %x", ErrUnauthentic, expected, firstIndex+1, actual)
+	}
+	return nil
+}
+
+func (store *Store) decodeResultPatch(firstIndex uint64, patch []byte) (payloads [][]byte, _ error) {
+	if err := store.compareResultPatch(firstIndex, patch); err != nil {
+		return nil, err
 	}
 	for reader := canon.NewReader(patch); reader.Remaining() > 0; {
 		payloads = append(payloads, reader.ReadBytes())

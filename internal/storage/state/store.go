@@ -121,11 +121,12 @@ type Store struct {
 	baseRuns   BaseRuns
 	witnesses  witnessState
 
-	pruneMutex       notify.Mutex // Serializes pruning and repairs, which wait for peers. It is taken before syncMutex.
-	offloader        offloader
-	remoteRecords    readthrough.RecordCache
-	substitutes      recent.Cache[SealedRecord]
-	substituteSource atomic.Pointer[func(SealedRecord) bool]
+	pruneMutex          notify.Mutex // Serializes pruning and repairs, which wait for peers. It is taken before syncMutex.
+	offloader           offloader
+	remoteRecords       readthrough.RecordCache
+	substitutes         recent.Cache[SealedRecord]
+	checkedResultGroups recent.Cache[uint64]
+	substituteSource    atomic.Pointer[func(SealedRecord) bool]
 
 	// batchMutex is held from Begin to Seal, Commit or Abort. It guards the next three fields.
 	batchMutex                 sync.Mutex

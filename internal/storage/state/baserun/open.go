@@ -97,6 +97,11 @@ func newSectionObject(descriptor keyrun.BaseRun) *storedObject {
 	}, frameCount: 1}
 }
 
+// HasRun reports whether objects has the last object of a run.
+func HasRun(ctx context.Context, objects *archive.Archive, descriptor keyrun.BaseRun) (bool, error) {
+	return objects.HasObject(ctx, newSectionObject(descriptor).Name)
+}
+
 // listDirectoryObjects returns objects whose frames are checked only for their length. newRun verifies them together.
 func listDirectoryObjects(descriptor keyrun.BaseRun, directoryLength uint64) (objects []*storedObject) {
 	const objectBytes = directoryFramesPerObject * directoryFrameBytes

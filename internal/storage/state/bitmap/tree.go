@@ -261,6 +261,19 @@ func (tree *Tree) AppendSetBits(count uint64) (err error) {
 	return err
 }
 
+// AppendLeaf appends a whole leaf. Size must be a multiple of proof.BitmapLeafBits.
+func (tree *Tree) AppendLeaf(leaf *proof.BitmapLeaf) error {
+	first := tree.size
+	if err := tree.setBits(first+proof.BitmapLeafBits-1, 1, false); err != nil {
+		return err
+	}
+	words := tree.cleared.bottom.words[first/proof.BitmapLeafBits%slotCount*wordsPerLeaf:]
+	for word := range wordsPerLeaf {
+		words[word].Store(binary.LittleEndian.Uint64(leaf[8*word:]))
+	}
+	return nil
+}
+
 // setBits changes count bits of one word.
 func (tree *Tree) setBits(index, count uint64, value bool) (err error) {
 	leafIndex := index / proof.BitmapLeafBits
