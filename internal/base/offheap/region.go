@@ -40,6 +40,7 @@ func Allocate[T any](count int) (_ []T, _ *Region, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	adviseHugePages(region)
 	return unsafe.Slice((*T)(unsafe.Pointer(&region.Bytes[0])), count), region, nil
 }
 

@@ -26,7 +26,7 @@ func writeSpreadRun(b *testing.B, storage *Storage, span keyrun.Span, entryCount
 				return nil
 			}
 			entry.Key = integerType.AppendKeyValue(entry.Key[:0], table.NewInt(index*stride+random.Int64N(stride)))
-			entry.Version, index = random.Uint64N(uint64(b.N)), index+1
+			entry.Version, index = random.Uint64N(uint64(max(int64(b.N), entryCount))), index+1
 			return &entry
 		})
 	})
@@ -75,4 +75,23 @@ func BenchmarkScheduledRuns(b *testing.B) {
 	b.ReportMetric(float64(merged.ByteCount)/float64(b.N), "archive-B/entry")
 	b.ReportMetric(float64(len(merged.directory))/float64(b.N), "directory-B/entry")
 	b.ReportMetric(0, "ns/op")
+}
+
+// BenchmarkExcludesKey looks up absent keys in the ten runs of 100 million random ones.
+func BenchmarkExcludesKey(b *testing.B) {
+	const baseCount, entryCount = 500, 100_000_000
+	storage := newTestStorage(b, vfs.Default, b.TempDir())
+	var runs []*Run
+	for _, span := range keyrun.ListSpans(baseCount) {
+		runs = append(runs, writeSpreadRun(b, storage, span, int64(span.LastBase+1-span.FirstBase)*entryCount/baseCount))
+	}
+	index, random, passedCount := ListIndexes(runs)[testSection], rand.New(rand.NewPCG(0, 1)), 0
+	require.NoError(b, index.LoadFilters(b.Context(), nil))
+	var key []byte
+	for b.Loop() {
+		if key = integerType.AppendKeyValue(key[:0], table.NewInt(random.Int64N(1<<62))); !index.ExcludesKey(key, WholeKeys) {
+			passedCount++
+		}
+	}
+	b.ReportMetric(100*float64(passedCount)/float64(b.N), "passed-%")
 }

@@ -2,6 +2,7 @@ package baserun
 
 import (
 	"bytes"
+	"math/bits"
 	"runtime"
 
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
@@ -34,23 +35,28 @@ func ListIndexes(runs []*Run) map[keyrun.BaseSectionID]*Index {
 	return indexes
 }
 
-// findKeyPage returns the page whose filter decides about key, which is whole or a unique prefix. isCertain means that
-// the section's bounds or directory have answered already, and mayHaveKey is then that answer.
-func (section *Section) findKeyPage(key []byte, filtering Filtering) (page int, mayHaveKey, isCertain bool) {
-	isPrefix := filtering > WholeKeys
+// checkBounds takes a key that is whole or a unique prefix. Unless isInside, mayHaveKey is the answer, and concerns the first page.
+func (section *Section) checkBounds(key []byte, filtering Filtering) (isInside, mayHaveKey bool) {
 	if bytes.Compare(key, section.lastKey) > 0 {
-		return 0, false, true
+		return false, false
 	} else if bytes.Compare(key, section.firstKey) < 0 {
-		return 0, isPrefix && bytes.HasPrefix(section.firstKey, key), true
+		return false, filtering > WholeKeys && bytes.HasPrefix(section.firstKey, key)
 	}
-	page = section.findPage(key)
-	return page, true, section.Filtering != filtering || isPrefix && page+1 < len(section.pages) && section.startsWithPrefix(page+1, key)
+	return true, true
+}
+
+// canFilter reports whether the filter of page, which is the result of findPage, decides about key.
+func (section *Section) canFilter(page int, key []byte, filtering Filtering) bool {
+	return section.Filtering == filtering && (filtering <= WholeKeys || page+1 == len(section.pages) || !section.startsWithPrefix(page+1, key))
 }
 
 // locateKey returns the first page that may have key, without I/O. hash is sortedrun.HashKey(key).
 func (section *Section) locateKey(key []byte, hash uint64, filtering Filtering) (page int, mayHaveKey bool) {
-	page, mayHaveKey, isCertain := section.findKeyPage(key, filtering)
-	if !isCertain {
+	isInside, mayHaveKey := section.checkBounds(key, filtering)
+	if !isInside {
+		return 0, mayHaveKey
+	}
+	if page = section.findPage(key); section.canFilter(page, key, filtering) {
 		filter, region := section.getFilter(page)
 		mayHaveKey = filter == nil || !excludesHash(selectBlock(filter, hash), hash)
 		runtime.KeepAlive(region)
@@ -87,14 +93,28 @@ func (index *Index) ExcludesKey(key []byte, filtering Filtering) bool {
 		block  []byte
 		region *offheap.Region
 	}
-	// The blocks are tested afterwards, so that their CPU cache misses overlap.
-	probes, hash := make([]probe, 0, 2*keyrun.MaxScheduledRuns), sortedrun.HashKey(key)
-	hasAllFilters := true
+	// Each step covers all sections, so that their CPU cache misses overlap.
+	searches, maxPageCount := make([]pageSearch, 0, 2*keyrun.MaxScheduledRuns), 0
 	for _, section := range index.sections {
-		page, mayHaveKey, isCertain := section.findKeyPage(key, filtering)
-		if !mayHaveKey {
-			continue
-		} else if isCertain {
+		if isInside, mayHaveKey := section.checkBounds(key, filtering); isInside {
+			searches, maxPageCount = append(searches, pageSearch{section, 0, len(section.pages)}), max(maxPageCount, len(section.pages))
+		} else if mayHaveKey {
+			return false
+		}
+	}
+	for range bits.Len(uint(maxPageCount)) {
+		for ordinal := range searches {
+			if search := &searches[ordinal]; !search.isDone() {
+				if search.narrow(key); search.isDone() {
+					cpucache.PrefetchValue(&search.section.pages[search.page])
+				}
+			}
+		}
+	}
+	probes, hash, hasAllFilters := make([]probe, 0, 2*keyrun.MaxScheduledRuns), sortedrun.HashKey(key), true
+	for _, search := range searches {
+		section, page := search.section, search.page
+		if !section.canFilter(page, key, filtering) {
 			return false
 		}
 		section.getPack(page).recordUse()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"runtime"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
@@ -39,6 +40,28 @@ func (section *Section) fillFragments(first, end int, lowerKey, upperKey []byte)
 	section.fillFragments(middle, end, key, upperKey)
 }
 
+// pageSearch is a binary search for the last page whose first key is at most a given one. That page is in [page, end).
+type pageSearch struct {
+	section   *Section
+	page, end int
+}
+
+// narrow halves the range without a branch on the result, so that the CPU cache misses of several searches overlap.
+func (search *pageSearch) narrow(key []byte) {
+	middle := int(uint(search.page+search.end) / 2)
+	stored := search.section.fragments[middle]
+	sought := loadFragment(key, stored.getOffset())
+	_, isBelow := bits.Sub64(uint64(stored), uint64(sought), 0)
+	if stored == sought && bytes.Compare(search.section.getFirstKey(middle), key) <= 0 {
+		isBelow = 1
+	}
+	mask := -int(isBelow)
+	search.page += (middle - search.page) & mask
+	search.end += (middle - search.end) &^ mask
+}
+
+func (search *pageSearch) isDone() bool { return search.page+1 >= search.end }
+
 // findPage returns the last page whose first key is at most key, or the first page.
 func (section *Section) findPage(key []byte) int {
 	if bytes.Compare(key, section.firstKey) <= 0 {
@@ -46,18 +69,12 @@ func (section *Section) findPage(key []byte) int {
 	} else if bytes.Compare(key, section.lastKey) >= 0 {
 		return len(section.pages) - 1
 	}
-	page, fragments := 0, section.fragments
-	for end := len(fragments); page+1 < end; {
-		middle := int(uint(page+end) / 2)
-		stored := fragments[middle]
-		if sought := loadFragment(key, stored.getOffset()); stored < sought || stored == sought && bytes.Compare(section.getFirstKey(middle), key) <= 0 {
-			page = middle
-		} else {
-			end = middle
-		}
+	search := pageSearch{section, 0, len(section.pages)}
+	for !search.isDone() {
+		search.narrow(key)
 	}
 	runtime.KeepAlive(section)
-	return page
+	return search.page
 }
 
 // startsWithPrefix reports whether the first key of a page other than the first has prefix.
