@@ -45,8 +45,8 @@ func (compression Compression) appendFrame(output, content []byte) []byte {
 }
 
 const (
-	// maxFastBytesPerSecond takes about a third of a core, and exceeds what 50,000 tx/s write.
-	maxFastBytesPerSecond = 48 << 20
+	// maxFastBytesPerSecond takes about half a core. 50,000 tx/s write about 50 MiB/s.
+	maxFastBytesPerSecond = 64 << 20
 	// maxFastBurstBytes covers the versions of a sync point and several segments.
 	maxFastBurstBytes = 512 << 20
 )
