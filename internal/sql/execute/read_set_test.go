@@ -16,6 +16,8 @@ var readSetCases = []struct{ operator, query, conflicting, independent string }{
 	{"filter", "SELECT id FROM a WHERE id = 2 AND v = 0", "UPDATE a SET v = 0 WHERE id = 2", "UPDATE a SET v = 0 WHERE id = 4"},
 	{"list of keys", "SELECT v FROM a WHERE id IN (2, 5, 8)", "INSERT INTO a VALUES (5, 0, 0, 0)", "DELETE FROM a WHERE id = 4"},
 	{"range", "SELECT id FROM a WHERE k > 1 AND k < 4", "UPDATE a SET k = 3 WHERE id = 8", "INSERT INTO a VALUES (9, 4, 0, 0)"},
+	{"narrowest lower bound", "SELECT id FROM a WHERE id > 0 AND id > 4.5 AND id >= 2", "INSERT INTO a VALUES (5, 0, 0, 0)", "INSERT INTO a VALUES (3, 0, 0, 0)"},
+	{"narrowest upper bound", "SELECT id FROM a WHERE id < 5 AND id BETWEEN 1 AND 9 AND id <= 8", "DELETE FROM a WHERE id = 4", "INSERT INTO a VALUES (7, 0, 0, 0)"},
 	{"union of indexes", "SELECT v FROM a WHERE id = 2 OR k = 7", "UPDATE a SET k = 7 WHERE id = 8", "DELETE FROM a WHERE id = 8"},
 	{"limit", "SELECT id FROM a ORDER BY id DESC LIMIT 1 OFFSET 1", "INSERT INTO a VALUES (9, 0, 0, 0)", "INSERT INTO a VALUES (5, 0, 0, 0)"},
 	{"sort", "SELECT id FROM a ORDER BY v LIMIT 1", "UPDATE a SET v = 0 WHERE id = 8", "UPDATE a SET note = 1"},

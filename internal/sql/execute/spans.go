@@ -104,8 +104,8 @@ func (builder *spanBuilder) addRange(prefix []byte) {
 		upper := builder.storeKey(table.AppendPrefixEnd(prefix))
 		builder.spans = append(builder.spans, span{lower: slices.Clip(upper[:len(prefix)]), upper: upper, isUnique: path.HasUniqueLookups()})
 	} else if path.Like == nil {
-		lower, isLowerExact := builder.computeBound(prefix, path.Lower, false)
-		upper, isUpperExact := builder.computeBound(prefix, path.Upper, true)
+		lower, isLowerExact := builder.computeNarrowestBound(prefix, path.Lower, false)
+		upper, isUpperExact := builder.computeNarrowestBound(prefix, path.Upper, true)
 		if lower != nil {
 			builder.addSpan(span{lower: lower, upper: upper}, isLowerExact && isUpperExact)
 		}
@@ -128,6 +128,17 @@ func incrementKey(key []byte) []byte {
 	}
 	key[len(key)-1]++
 	return key
+}
+
+// computeNarrowestBound is computeBound with the alternatives. isExact concerns only the bound itself.
+func (builder *spanBuilder) computeNarrowestBound(prefix []byte, bound plan.Bound, isUpper bool) (key []byte, isExact bool) {
+	key, isExact = builder.computeBound(prefix, bound, isUpper)
+	for index := 0; index < len(bound.Alternatives) && key != nil; index++ {
+		if other, _ := builder.computeBound(prefix, bound.Alternatives[index], isUpper); other == nil || (bytes.Compare(other, key) < 0) == isUpper {
+			key = other
+		}
+	}
+	return key, isExact
 }
 
 // computeBound returns nil if the bound's value is NULL.

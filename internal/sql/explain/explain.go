@@ -169,8 +169,8 @@ func (printer *printer) formatPath(source *plan.Table, path *plan.IndexPath) str
 		values := formatList(list.Values, ", ", printer.formatExpression)
 		parts = append(parts, getName(position)+chooseText(len(list.Values) > 1 || list.Source != nil, " IN ("+values+")", chooseText(list.MatchesNull, " <=> ", " = ")+values))
 	}
-	for index, bound := range []plan.Bound{path.Lower, path.Upper} {
-		if bound.Value != nil {
+	for index, end := range []plan.Bound{path.Lower, path.Upper} {
+		for _, bound := range end.ListAll() {
 			parts = append(parts, getName(len(path.Prefix))+chooseText(index == 0, " >", " <")+chooseText(bound.IsInclusive, "= ", " ")+printer.formatExpression(bound.Value))
 		}
 	}

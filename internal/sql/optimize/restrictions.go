@@ -1,6 +1,7 @@
 package optimize
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/sql/plan"
@@ -112,22 +113,31 @@ func (found restrictions) addComparison(condition *scalar.Expr, operator scalar.
 	case scalar.OpLike:
 		restricted.like = condition
 	case scalar.OpBetween:
-		restricted.lower, restricted.lowerCondition = plan.Bound{Value: values[0], IsInclusive: true}, condition
-		restricted.upper, restricted.upperCondition = plan.Bound{Value: values[1], IsInclusive: true}, condition
+		// Both ends take the first position, because the condition counts as enforced.
+		restricted.lower, restricted.lowerCondition = combineBounds(plan.Bound{Value: values[0], IsInclusive: true}, restricted.lower), condition
+		restricted.upper, restricted.upperCondition = combineBounds(plan.Bound{Value: values[1], IsInclusive: true}, restricted.upper), condition
 	case scalar.OpGreater, scalar.OpGreaterOrEqual:
-		if restricted.lowerCondition == nil {
-			restricted.lower, restricted.lowerCondition = plan.Bound{Value: values[0], IsInclusive: operator == scalar.OpGreaterOrEqual}, condition
-		}
+		restricted.lower = combineBounds(restricted.lower, plan.Bound{Value: values[0], IsInclusive: operator == scalar.OpGreaterOrEqual})
+		restricted.lowerCondition = cmp.Or(restricted.lowerCondition, condition)
 	case scalar.OpLess, scalar.OpLessOrEqual:
-		if restricted.upperCondition == nil {
-			restricted.upper, restricted.upperCondition = plan.Bound{Value: values[0], IsInclusive: operator == scalar.OpLessOrEqual}, condition
-		}
+		restricted.upper = combineBounds(restricted.upper, plan.Bound{Value: values[0], IsInclusive: operator == scalar.OpLessOrEqual})
+		restricted.upperCondition = cmp.Or(restricted.upperCondition, condition)
 	default:
 		list := plan.ValueList{Values: values, MatchesNull: operator == scalar.OpNullSafeEqual, IsApproximate: isApproximate(condition, column)}
 		found.addList(column, columnRestriction{list: list, listCondition: condition})
 		return
 	}
 	found.byOrdinal[ordinal] = restricted
+}
+
+// combineBounds returns the first of two bounds that exists, with up to maxAlternativeCount others.
+func combineBounds(first, second plan.Bound) plan.Bound {
+	const maxAlternativeCount = 7
+	bounds := append(first.ListAll(), second.ListAll()...)
+	if len(bounds) > 1 {
+		bounds[0].Alternatives = bounds[1:min(len(bounds), 1+maxAlternativeCount)]
+	}
+	return bounds[0]
 }
 
 // addList keeps the shortest list of a column.

@@ -101,7 +101,7 @@ func (scan *Scan) GetParts() Parts {
 				parts.Inputs = append(parts.Inputs, list.Source)
 			}
 		}
-		parts.Expressions = appendNonNil(parts.Expressions, path.Lower.Value, path.Upper.Value)
+		parts.Expressions = path.appendBoundValues(parts.Expressions)
 	}
 	return parts
 }
@@ -140,7 +140,7 @@ func (path *IndexPath) ListValues() (values []*scalar.Expr) {
 	for _, list := range path.Prefix {
 		values = append(values, list.Values...)
 	}
-	return appendNonNil(values, path.Lower.Value, path.Upper.Value, path.Like)
+	return appendNonNil(path.appendBoundValues(values), path.Like)
 }
 
 // IsTruncated reports whether the index has only a prefix of the column at position.
@@ -187,6 +187,23 @@ func (list *ValueList) IsSingleValue() bool {
 type Bound struct {
 	Value       *scalar.Expr
 	IsInclusive bool
+	// Alternatives are other bounds of the same end, of which the narrowest applies. Their conditions still filter the rows.
+	Alternatives []Bound
+}
+
+// ListAll returns the bound and its alternatives, or nothing if the range has no such end.
+func (bound Bound) ListAll() []Bound {
+	if bound.Value == nil {
+		return nil
+	}
+	return append([]Bound{{Value: bound.Value, IsInclusive: bound.IsInclusive}}, bound.Alternatives...)
+}
+
+func (path *IndexPath) appendBoundValues(values []*scalar.Expr) []*scalar.Expr {
+	for _, bound := range append(path.Lower.ListAll(), path.Upper.ListAll()...) {
+		values = append(values, bound.Value)
+	}
+	return values
 }
 
 // HasLock reports whether FOR UPDATE or FOR SHARE applies.
