@@ -17,4 +17,5 @@ Zstandard took 4 of a verifier's 15 µs per row. These are one core's figures fo
 | **Snappy's matches as Zstandard sequences**, in a second run in which the fastest level took 10.3 and 10.1 | 2.3 | 0.76 | 4.4 | 0.63 |
 
 S2 would have been a second format, and `zstd -d` would no longer restore a sealed file. `fastzstd` keeps the format for 250 lines. Its frames of versions also decode five times as fast.
-They are a third larger forever, so a node writes them only while it compresses more than 64 MiB/s.
+They are a third larger forever, so a node writes them only while it compresses more than 64 MiB/s, or while its replay is behind.
+The rate alone was a wrong guess: a slow verifier stayed below it because of the slow encoder.

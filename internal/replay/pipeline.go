@@ -14,7 +14,7 @@ const (
 	// maxPipelineLength and maxPipelineBytes bound the batches that have been read but not committed.
 	// Prepared batches leave the CPU cache and their rows become outdated, so only a slow disk extends usualPipelineLength.
 	maxPipelineLength, usualPipelineLength = 128, 12
-	maxPipelineBytes                       = 16 << 20
+	maxPipelineBytes                       = 32 << 20
 	// maxUncommittedCount bounds the executed batches among them. A lookup may search each of those.
 	maxUncommittedCount = 4
 	// catchUpLength is the number of waiting batches from which throughput matters more than latency.
@@ -105,8 +105,8 @@ func (stages *pipeline) canExecuteLargeBatch() bool {
 }
 
 func (stages *pipeline) canRead() bool {
-	maxLength := min(maxPipelineLength, usualPipelineLength+proof.Height(stages.replayer.loadingCount.Load()))
-	if stages.replayer.speculator.hasColdTables.Load() {
+	maxLength := proof.Height(usualPipelineLength)
+	if stages.replayer.loadingCount.Load() > 0 || stages.replayer.speculator.hasColdTables.Load() {
 		maxLength = maxPipelineLength
 	}
 	return !stages.reading.isRunning && !stages.isStopping() &&

@@ -56,6 +56,10 @@ func (m *replayMeter) observeBatch(batch *proof.Batch, result *replay.Result) {
 		m.meter.AddWork(wait.Party, 0, wait.Duration)
 	}
 	m.lastArrivalTime = m.findArrivalTime(batch.Header.Height)
+	const minHurriedDelay = 150 * time.Millisecond
+	if objects := m.partyNode.runtime.Archive; objects != nil && time.Since(m.startTime)-m.lastArrivalTime >= minHurriedDelay {
+		objects.HurryCompression()
+	}
 	if isReportUrgent := m.meter.FinishBatch(m.lastArrivalTime, result.ReadLatency, time.Since(m.startTime)); isReportUrgent {
 		select {
 		case m.urgentReports <- struct{}{}:

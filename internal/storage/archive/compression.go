@@ -49,6 +49,7 @@ const (
 	maxFastBytesPerSecond = 64 << 20
 	// maxFastBurstBytes covers the versions of a sync point and several segments.
 	maxFastBurstBytes = 512 << 20
+	hurryDuration     = 10 * time.Second
 )
 
 // compressionMeter is a leaky bucket of the bytes that a node compresses.
@@ -56,16 +57,25 @@ type compressionMeter struct {
 	mutex      sync.Mutex
 	level      float64
 	updateTime time.Time
+	// hurryEnd is set by HurryCompression.
+	hurryEnd time.Time
 }
 
-// ChooseCompression records that byteCount bytes are about to be compressed. It hurries while they keep arriving faster
+// HurryCompression leaves more CPU time to a replay that is behind, for the next hurryDuration.
+func (archive *Archive) HurryCompression() {
+	archive.compression.mutex.Lock()
+	defer archive.compression.mutex.Unlock()
+	archive.compression.hurryEnd = time.Now().Add(hurryDuration)
+}
+
+// ChooseCompression records that byteCount bytes are about to be compressed. It also hurries while they keep arriving faster
 // than maxFastBytesPerSecond, as in a load.
 func (archive *Archive) ChooseCompression(byteCount int) Compression {
 	meter, now := &archive.compression, time.Now()
 	meter.mutex.Lock()
 	defer meter.mutex.Unlock()
 	meter.level = min(max(meter.level-now.Sub(meter.updateTime).Seconds()*maxFastBytesPerSecond, 0)+float64(byteCount), 2*maxFastBurstBytes)
-	if meter.updateTime = now; meter.level > maxFastBurstBytes {
+	if meter.updateTime = now; meter.level > maxFastBurstBytes || now.Before(meter.hurryEnd) {
 		return hurried
 	}
 	return Fast

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestCompressionHurriesOnlyWhileTheRateIsHigh(t *testing.T) {
+func TestCompressionHurriesOnlyAtAHighRateOrOnRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var archive Archive
 		for _, step := range []struct {
@@ -22,5 +22,9 @@ func TestCompressionHurriesOnlyWhileTheRateIsHigh(t *testing.T) {
 			}
 			require.Equal(t, step.expected, actual, "bytes_per_second=%d", step.bytesPerSecond)
 		}
+		archive.HurryCompression()
+		require.Equal(t, hurried, archive.ChooseCompression(1))
+		time.Sleep(hurryDuration)
+		require.Equal(t, Fast, archive.ChooseCompression(1))
 	})
 }
