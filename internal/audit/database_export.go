@@ -82,8 +82,9 @@ func (builder *databaseBuilder) writeCatalog(streams *claim.CatalogStreams, star
 	}
 	rowsLength := len(content.content)
 	if err == nil && end.VersionCount > start.VersionCount {
-		exporter.versionCount, exporter.live, exporter.begin, exporter.end = end.VersionCount, nil, exporter.end, proof.VersionIndex(end.VersionCount)
-		err = exporter.writeStream(&content)
+		changes := exporter
+		changes.versionCount, changes.live, changes.begin, changes.end = end.VersionCount, nil, exporter.end, proof.VersionIndex(end.VersionCount)
+		err = changes.writeStream(&content)
 	}
 	if errors.Is(err, errBufferFull) {
 		return fmt.Errorf("%w: the network's table definitions in these heights exceed %d bytes; request fewer heights", ErrInvalidQuery, content.limit)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"math"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/storage/state/coldlog"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -74,15 +76,31 @@ func (exporter *exporter) selectLiveVersions(snapshot *state.Snapshot) (err erro
 	return err
 }
 
-// writeStream reads the versions in ascending order, which makes an archive read ahead, and each run of adjacent ones with one cursor.
+// blockLength is the size of the smallest subtrees whose roots stay local if their versions are evicted. The cover of a live version
+// needs other versions of its block, so the archive supplies whole blocks.
+const blockLength = 1 << coldlog.KeptLevel
+
+func (exporter *exporter) selectBlockWord(wordIndex uint64) uint64 {
+	first := proof.VersionIndex(wordIndex*64) / blockLength * blockLength
+	if end := min(first+blockLength, exporter.end); exporter.live != nil && exporter.live.FindNext(first, end) == end {
+		return 0
+	}
+	return math.MaxUint64
+}
+
+// writeStream reads the versions in ascending order, and each run of adjacent ones with one cursor.
 func (exporter *exporter) writeStream(output io.Writer) error {
-	const maxRunLength = 1 << 14 // It bounds the delay of a cancellation.
+	advancePrefetcher := exporter.store.PrefetchVersions(exporter.id, exporter.end, countExportWorkers(), exporter.selectBlockWord)
 	exporter.writer = claim.StreamWriter{Output: output, VersionTree: exporter.store.VersionTree(exporter.id)}
-	for begin := exporter.begin; begin < exporter.end; {
-		end := min(exporter.end, begin+maxRunLength)
+	for begin, blockEnd := exporter.begin, exporter.begin; begin < exporter.end; {
+		if begin >= blockEnd {
+			advancePrefetcher(begin)
+			blockEnd = begin + blockLength
+		}
+		end := min(exporter.end, begin+blockLength)
 		if exporter.live != nil {
 			begin = exporter.live.FindNext(begin, exporter.end)
-			for end = begin; end < min(exporter.end, begin+maxRunLength) && exporter.live.Contains(end); {
+			for end = begin; end < min(exporter.end, begin+blockLength) && exporter.live.Contains(end); {
 				end++
 			}
 		}
