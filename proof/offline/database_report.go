@@ -44,8 +44,11 @@ func (export *DatabaseExport) describeTables(counts map[table.ID]*claim.RowCount
 		report.ExportedTables = append(report.ExportedTables, described)
 	}
 	slices.SortStableFunc(report.ExportedTables, func(left, right ExportedTable) int { return cmp.Compare(left.Table, right.Table) })
-	report.AddSentence("At height %d (%s), database %s had %s with %s, as listed in the files rows-*.",
-		report.Height, report.Time, display.QuoteName(export.Database), formatExactCount(tableCount, "table"), formatExactCount(*report.RowCount, "row"))
+	content := formatExactCount(tableCount, "table")
+	if tableCount > 0 {
+		content += fmt.Sprintf(" with %s, as listed in the files rows-*", formatExactCount(*report.RowCount, "row"))
+	}
+	report.AddSentence("At height %d (%s), database %s had %s.", report.Height, report.Time, display.QuoteName(export.Database), content)
 	if report.ChangesTo != 0 {
 		report.ChangeCount = &total.ChangeCount
 		report.AddSentence("Up to height %d (%s), its rows had %s, as listed in the files changes-*. They lead to the state at that height, and the database had no table but the listed ones.",
