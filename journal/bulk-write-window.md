@@ -19,3 +19,17 @@ At 10 MiB/s the last insert returned after 5.7 instead of 6.6 s.
 
 **What remains.** At 6 MiB/s the burst needs 8.3 s of the links, close to the 10 s in which a transaction expires. A second run had five stale parties, and the parties received 0 to 20% more than one copy. So the saturated links are shared
 unevenly, and the window follows the faster half of the parties by design. A follower could serve its most delayed subscriber first; that is not built. The main job needs about 12 MB/s per party anyway.
+
+## A window that follows the rate
+
+The least limit is now 1 MiB instead of 8, and the credit decays in 1 s instead of 0.5. A sustained rate *R* with a time *T* from ordering to the report then gets 1 MiB + *R* exp(−*T*), which covers *R T* up to *T* = 0.57 s.
+With the shorter decay that was 0.28 s, which would have limited a network whose parties are mostly 250 ms from the log. Reports had to follow: a node that waits for a whole MiB would leave the smallest window closed.
+
+Three parties with ten clients each inserted 540 KB at once. Each cell has three to five runs of the network simulation.
+
+| MiB/s of each of three log nodes | 3 | 4 | 6 | 8 | 12 |
+|---|---|---|---|---|---|
+| Before: a node became stale | Always | Once | Once | Once | Never |
+| After | Always | Never | Never | Never | Never |
+
+A burst after an idle time now starts with 1 MiB and doubles with each round trip. A new leader starts with 8 MiB, so that the backlog of a failover does not.

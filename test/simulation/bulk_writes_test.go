@@ -28,36 +28,44 @@ func (s *simulation) findStaleNode(duration time.Duration) error {
 	return nil
 }
 
-// All writes fit in the leader's smallest window, and the links need several times relay.MaxStaleness for them.
-func TestBulkWritesOnSlowLogLinksMakeNoPartyStale(t *testing.T) {
-	const logBytesPerSecond, clientsPerParty, valueBytes = 2 << 20, 4, 540_000
-	runScenario(t, func(s *simulation) {
-		_, err := s.Network.Dial("party1-replica1").Exec("CREATE TABLE documents (id BIGINT PRIMARY KEY, content MEDIUMBLOB)")
-		require.NoError(s.t, err)
-		s.synchronizeNodes(s.listRunningPartyNodes())
-		setLogBandwidth := func(bytesPerSecond int) {
-			for _, logNode := range s.Network.ListNodes(proof.RoleLog) {
-				s.SetBandwidth(logNode.Name, bytesPerSecond)
-			}
+// writeInBulk limits each log node's link, and lets ten clients of each party insert a large value at once. The links need
+// several times relay.MaxStaleness for them. It describes the first node that becomes stale.
+func (s *simulation) writeInBulk(logBytesPerSecond int) error {
+	const clientsPerParty, valueBytes = 10, 540_000
+	_, err := s.Network.Dial("party1-replica1").Exec("CREATE TABLE documents (id BIGINT PRIMARY KEY, content MEDIUMBLOB)")
+	require.NoError(s.t, err)
+	s.synchronizeNodes(s.listRunningPartyNodes())
+	setLogBandwidth := func(bytesPerSecond int) {
+		for _, logNode := range s.Network.ListNodes(proof.RoleLog) {
+			s.SetBandwidth(logNode.Name, bytesPerSecond)
 		}
-		setLogBandwidth(logBytesPerSecond)
-		require.NoError(s.t, s.findStaleNode(3*time.Second))
+	}
+	setLogBandwidth(logBytesPerSecond)
+	require.NoError(s.t, s.findStaleNode(3*time.Second))
 
-		var clients sync.WaitGroup
-		parties := s.Network.ListParties()
-		for id := range int64(clientsPerParty * len(parties)) {
-			replica, content := s.Network.GetNode(parties[id/clientsPerParty]+"-replica1"), make([]byte, valueBytes)
-			_, _ = rand.NewChaCha8([32]byte{byte(id)}).Read(content) // It cannot fail.
-			clients.Go(func() {
-				_ = s.runOnConnection(replica, func(conn *sqlclient.Conn) error { // A stale node can report an unknown outcome.
-					_, err := conn.Exec("INSERT INTO documents VALUES (?, ?)", id, content)
-					return err
-				})
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer setLogBandwidth(0)
+	parties := s.Network.ListParties()
+	for id := range int64(clientsPerParty * len(parties)) {
+		replica, content := s.Network.GetNode(parties[id/clientsPerParty]+"-replica1"), make([]byte, valueBytes)
+		_, _ = rand.NewChaCha8([32]byte{byte(id)}).Read(content) // It cannot fail.
+		clients.Go(func() {
+			_ = s.runOnConnection(replica, func(conn *sqlclient.Conn) error { // A stale node can report an unknown outcome.
+				_, err := conn.Exec("INSERT INTO documents VALUES (?, ?)", id, content)
+				return err
 			})
-		}
-		violation := s.findStaleNode(10 * time.Second)
-		setLogBandwidth(0)
-		clients.Wait()
-		bugtest.ExpectFailure(s.t, "journal/bugs/bulk-writes-make-parties-stale.md", violation)
+		})
+	}
+	return s.findStaleNode(10 * time.Second)
+}
+
+func TestBulkWritesOnSlowLogLinksMakeNoPartyStale(t *testing.T) {
+	runScenario(t, func(s *simulation) { require.NoError(s.t, s.writeInBulk(6<<20)) })
+}
+
+func TestBulkWritesOnVerySlowLogLinksMakeNoPartyStale(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		bugtest.ExpectFailure(s.t, "journal/bugs/bulk-writes-make-parties-stale.md", s.writeInBulk(2<<20))
 	})
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -13,10 +14,15 @@ const (
 	maxPartyWeight = 4 << 20
 	// Beyond the total limit, a party may have only an equal share of it. The limit is minTotalWeight plus the weight that was
 	// ordered within about creditTime and is already replayed, so it is large only while the links and replay drain it quickly.
-	minTotalWeight, maxTotalWeight = 8 << 20, 16 << 20
-	creditTime                     = 500 * time.Millisecond
-	// ProgressReportBytes is the replayed ledger size after which a replica node reports its height at once.
-	ProgressReportBytes = maxPartyWeight / 4
+	// It then holds about 0.6 s of their rate, so shorter round trips do not limit the throughput.
+	minTotalWeight, maxTotalWeight = 1 << 20, 16 << 20
+	creditTime                     = time.Second
+	// A new leader knows no rate and has a backlog, so its limit is at least initialTotalWeight for initialDuration.
+	initialTotalWeight, initialDuration = 8 << 20, time.Second
+	// A replica node reports its height at once after replaying ProgressReportBytes, and ProgressReportInterval after its last
+	// report if it has replayed MinProgressReportBytes.
+	ProgressReportBytes, MinProgressReportBytes = maxPartyWeight / 4, minTotalWeight / 4
+	ProgressReportInterval                      = 40 * time.Millisecond
 	// progressLifetime is how long a height, and a submission that is not reported as replayed, count.
 	progressLifetime = 3 * time.Second
 )
@@ -34,6 +40,8 @@ type window struct {
 	// credit sums the weights of the replayed submissions, each decayed from when it was ordered until creditUpdateTime.
 	credit           float64
 	creditUpdateTime time.Duration
+	// initialEndTime is 0 before the first submission.
+	initialEndTime time.Duration
 }
 
 type progressReport struct {
@@ -57,6 +65,7 @@ func (w *window) addProgress(now time.Duration, party proof.PartyID, height proo
 
 func (w *window) addSubmission(now time.Duration, party proof.PartyID, height proof.Height, weight int) {
 	w.removeSubmissions(now, 0)
+	w.initialEndTime = cmp.Or(w.initialEndTime, now+initialDuration)
 	w.submissions = append(w.submissions, unreplayedSubmission{height, party, weight, now + progressLifetime})
 	w.weightByParty[party] += weight
 	w.totalWeight += weight
@@ -81,12 +90,15 @@ func (w *window) getCredit(now time.Duration) float64 {
 func (w *window) isFull(now time.Duration, party proof.PartyID, nextWeight, partyCount int) bool {
 	weight := w.weightByParty[party]
 	if weight >= maxPartyWeight {
-		// A load that delays no other party may keep what replay drains in half of creditTime, which hides the reads of cold data.
-		return weight < w.totalWeight || weight >= min(int(w.getCredit(now))/2, maxTotalWeight)
+		// A load that delays no other party may keep what replay drains in a quarter of creditTime, which hides the reads of cold data.
+		return weight < w.totalWeight || weight >= min(int(w.getCredit(now))/4, maxTotalWeight)
 	} else if w.totalWeight < minTotalWeight {
 		return false
 	}
 	limit := min(minTotalWeight+int(w.getCredit(now)), maxTotalWeight)
+	if now < w.initialEndTime {
+		limit = max(limit, initialTotalWeight)
+	}
 	return w.totalWeight >= limit && weight+nextWeight > limit/partyCount
 }
 

@@ -62,8 +62,9 @@ func TestWindowBoundsTheTotalWeight(t *testing.T) {
 func TestWindowKeepsTheQueueOfSaturatedLinksShort(t *testing.T) {
 	const partyCount, submissionBytes, roundTrip, step, duration = 40, 1 << 20, 60 * time.Millisecond, 10 * time.Millisecond, 10 * time.Second
 	submission := &proof.Submission{Encoded: make([]byte, submissionBytes)}
-	for _, linkBytesPerSecond := range []time.Duration{8 << 20, 100 << 20} {
+	for _, linkBytesPerSecond := range []time.Duration{2 << 20, 8 << 20, 100 << 20} {
 		controller, membership := NewController(), newMembership(t, partyCount, 1)
+		controller.window.initialEndTime = -1
 		var deliveryTimes []time.Duration
 		var idleTime, maxDelay time.Duration
 		for now := time.Duration(0); now < duration; now += step {
@@ -91,9 +92,9 @@ func TestALonePartyMayKeepWhatReplayDrainsQuickly(t *testing.T) {
 		return controller.GetReadyTime(0, 1, 1, membership) == 0
 	}
 	controller.AddProgress(0, 1, 1)
-	require.True(t, submit(1, 1, 4*maxPartyWeight))
+	require.True(t, submit(1, 1, 8*maxPartyWeight))
 	require.True(t, submit(1, 2, maxPartyWeight))
-	require.False(t, submit(1, 2, maxPartyWeight), "half of the replayed weight")
+	require.False(t, submit(1, 2, maxPartyWeight), "a quarter of the replayed weight")
 	controller.AddProgress(0, 1, 2)
 	require.True(t, submit(1, 3, maxPartyWeight))
 	require.False(t, submit(2, 3, 1), "another party is waiting")

@@ -168,8 +168,10 @@ func (client *Client) ReportProgress(batch *proof.Batch) {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	client.replayedHeight = batch.Header.Height
+	hadMinimum := client.unreportedBytes >= admission.MinProgressReportBytes
 	client.unreportedBytes += batch.CountBytes()
-	if client.unreportedBytes >= admission.ProgressReportBytes && client.leader != nil {
+	isDue := client.unreportedBytes >= admission.ProgressReportBytes || !hadMinimum && client.unreportedBytes >= admission.MinProgressReportBytes
+	if isDue && client.leader != nil {
 		client.leader.wakeWriter()
 	}
 }
@@ -255,11 +257,14 @@ func (client *Client) writeFrames(ctx context.Context, current *session) {
 		current.queue, current.queuedBytes, current.replayReport = nil, 0, nil
 		var progress []byte
 		if client.leader == current {
-			pingInterval = leaderPingInterval
+			if pingInterval = leaderPingInterval; client.unreportedBytes >= admission.MinProgressReportBytes {
+				pingInterval = admission.ProgressReportInterval
+			}
 			// A report beside a submission costs the leader no packet, so it is sent early.
 			isProgressDue := client.unreportedBytes >= admission.ProgressReportBytes || len(queue) > 0 && client.unreportedBytes >= admission.ProgressReportBytes/2
 			if client.replayedHeight > 0 && (isProgressDue || time.Since(lastPing) >= pingInterval) {
 				progress, client.unreportedBytes = canon.AppendUvarint(nil, client.replayedHeight), 0
+				pingInterval = leaderPingInterval
 			}
 		}
 		client.mutex.Unlock()
