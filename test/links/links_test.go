@@ -14,6 +14,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 const (
@@ -136,9 +137,9 @@ func BenchmarkOutage(b *testing.B) {
 }
 
 func (network *network) findLeader() string {
-	for _, name := range []string{"log1", "log2", "log3"} {
-		if *network.WaitForStatus(name, func(status httpapi.Status) bool { return status.Leader != nil }).Leader {
-			return name
+	for _, member := range network.ListNodes(proof.RoleLog) {
+		if *network.WaitForStatus(member.Name, func(status httpapi.Status) bool { return status.Leader != nil }).Leader {
+			return member.Name
 		}
 	}
 	require.FailNow(network.b, "no log node leads")

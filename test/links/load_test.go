@@ -1,4 +1,4 @@
-// Package links_test measures how a party's commits fare on a bad link, or beside a paused source.
+// Package links_test measures how a party's commits fare on a bad link, and beside slow or failed nodes.
 package links_test
 
 import (

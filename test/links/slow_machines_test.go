@@ -56,7 +56,11 @@ func (network *network) startPool(nodeNames []string, rate int) *load {
 }
 
 func runTransaction(conn *sqlclient.Conn, id int64) error {
-	for _, statement := range []string{"BEGIN", fmt.Sprint("SELECT body FROM notes WHERE id = ", id), fmt.Sprintf("REPLACE INTO notes VALUES (%d, 'x')", id), "COMMIT"} {
+	return executeStatements(conn, "BEGIN", fmt.Sprint("SELECT body FROM notes WHERE id = ", id), fmt.Sprintf("REPLACE INTO notes VALUES (%d, 'x')", id), "COMMIT")
+}
+
+func executeStatements(conn *sqlclient.Conn, statements ...string) error {
+	for _, statement := range statements {
 		if _, err := conn.Exec(statement); err != nil {
 			return err
 		}
@@ -66,6 +70,14 @@ func runTransaction(conn *sqlclient.Conn, id int64) error {
 
 // pausePattern returns the lengths of the next pause and of the time after it.
 type pausePattern func() (pause, interval time.Duration)
+
+var pausePatterns = map[string]pausePattern{
+	"pauses":     func() (pause, interval time.Duration) { return 300 * time.Millisecond, 700 * time.Millisecond },
+	"half-speed": func() (pause, interval time.Duration) { return 5 * time.Millisecond, 5 * time.Millisecond },
+	"steal": func() (pause, interval time.Duration) {
+		return drawDuration(15 * time.Millisecond), drawDuration(20 * time.Millisecond)
+	},
+}
 
 func drawDuration(mean time.Duration) time.Duration {
 	return time.Duration(rand.ExpFloat64() * float64(mean))
@@ -84,16 +96,9 @@ func (network *network) pauseRepeatedly(ctx context.Context, name string, patter
 // BenchmarkSlowMachine measures 8 s before a fault, and 10 s from 5 s after its start. A pool sends 600 transactions per
 // second to three replica nodes. Two more clients know one node each: the party's first fetcher, and a node that stays healthy.
 func BenchmarkSlowMachine(b *testing.B) {
-	patterns := map[string]pausePattern{
-		"pauses":     func() (pause, interval time.Duration) { return 300 * time.Millisecond, 700 * time.Millisecond },
-		"half-speed": func() (pause, interval time.Duration) { return 5 * time.Millisecond, 5 * time.Millisecond },
-		"steal": func() (pause, interval time.Duration) {
-			return drawDuration(15 * time.Millisecond), drawDuration(20 * time.Millisecond)
-		},
-	}
 	for _, target := range []string{"replica", "two-replicas", "source", "leader"} {
 		for _, patternName := range []string{"pauses", "half-speed", "steal"} {
-			b.Run(target+"/"+patternName, func(b *testing.B) { measureSlowMachine(b, target, patterns[patternName]) })
+			b.Run(target+"/"+patternName, func(b *testing.B) { measureSlowMachine(b, target, pausePatterns[patternName]) })
 		}
 	}
 }
