@@ -59,7 +59,4 @@ them too does it sign first and fetch later.
 - A node that replays on a damaged state can discard a committed payload. Reads and the scrub now fetch it again. Found by reading.
 - Without the log's sync of payloads, the network simulation fails within five power losses of every machine.
 
-## For erasure
-
-`Store.WriteSlots` erases in an open segment, and `Store.ReplaceRecords` rewrites a finished one, also from the archive. Still needed: a state for tombstones, deleting the replaced object, the files `branches/*.payloads`, backups, and
-refusing to serve or fetch. A replica node keeps the payloads of versions that it has pruned, and the same mechanism could drop those.
+A replica node keeps the payloads of versions that it has pruned. The mechanism of [erasure](erasure.md) could drop those.

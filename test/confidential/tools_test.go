@@ -97,6 +97,25 @@ func TestSecretsReachNoFileAndNoOtherParty(t *testing.T) {
 	}
 }
 
+func TestToolsShowNoErasedValue(t *testing.T) {
+	t.Parallel()
+	network, directory := startNetwork(t), t.TempDir()
+	network.execute(buyer, readGuideDefinition(t, "deliveries"))
+	network.execute(seller, markerReplacer.Replace("INSERT INTO deliveries VALUES (7, CURRENT_PARTY(), 'party1', '$SECRET', NULL), (8, CURRENT_PARTY(), 'party1', '$PUBLIC', NULL)"))
+	pastHeight := network.height
+	network.execute(seller, "UPDATE deliveries SET driver = NULL", "ERASE HISTORY (driver) FROM deliveries WHERE id = 7")
+	reader, verifier := network.GetNode(buyer+"-replica1"), network.GetNode(buyer+"-verifier")
+	network.requireError(buyer, "SELECT driver FROM deliveries AS OF "+pastHeight, isUnreadable)
+	feed := runWithToken(t, reader, reader.Token, "vinterdb", "feed", "trade.deliveries")
+	require.Contains(t, feed, `"driver":{"unreadable":"erased"}`)
+	network.waitForQuorum(verifier)
+	runWithToken(t, verifier, verifier.Token, "vinterdb-audit", "--genesis", network.GenesisFile, "export", "--table", "trade.deliveries", "--height", pastHeight, "--disclose", "--output", directory)
+	for _, output := range []string{feed, string(readFiles(t, directory))} {
+		require.Contains(t, output, publicMarker)
+		require.NotContains(t, output, secretMarker)
+	}
+}
+
 func TestSQLReadsWhatAnExportDiscloses(t *testing.T) {
 	t.Parallel()
 	network, directory := startNetwork(t), t.TempDir()

@@ -37,8 +37,8 @@ const (
 type Workload struct {
 	ItemClientCount int
 	UsesConstraints bool
-	// UsesPayloads needs format version 4.
-	UsesPayloads bool
+	// UsesPayloads and UsesErasure need format version 4.
+	UsesPayloads, UsesErasure bool
 	// AddedThinkTime lengthens every client's mean time between two transactions.
 	AddedThinkTime time.Duration
 }
@@ -109,6 +109,9 @@ func (s *Session) createTables() {
 	if s.workload.UsesPayloads {
 		statements = append(statements, sealedTableDefinition)
 	}
+	if s.workload.UsesErasure {
+		statements = append(statements, erasedTableDefinition)
+	}
 	conn := s.Network.Dial("party1-replica1")
 	for _, statement := range statements {
 		_, err := conn.Exec(statement)
@@ -127,6 +130,9 @@ func (s *Session) createTables() {
 func (s *Session) CheckHistory(outputDirectory string) {
 	s.stopClients()
 	s.readFinalState()
+	if s.workload.UsesErasure {
+		s.checkErasures()
+	}
 	if s.workload.UsesPayloads {
 		s.CheckPayloads()
 		s.collectAlarms()
@@ -225,6 +231,9 @@ func (s *Session) startClients(seed uint64) {
 	}
 	if s.workload.UsesPayloads {
 		s.startPayloadClients(ctx, seed<<32)
+	}
+	if s.workload.UsesErasure {
+		s.clients.Go(func() { s.eraseNotes(ctx, seed) })
 	}
 	if s.workload.UsesConstraints {
 		s.startConstraintClients(ctx, seed<<24)

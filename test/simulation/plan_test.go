@@ -40,6 +40,7 @@ func drawPlan(seed uint64) plan {
 		p.workload.ItemClientCount = 2
 	}
 	p.workload.UsesPayloads = random.IntN(4) > 0
+	p.workload.UsesErasure = p.workload.UsesPayloads && random.IntN(2) == 0
 	return p
 }
 

@@ -43,6 +43,7 @@ func newCompleteBody(t testing.TB) Body {
 			CreateDatabase{"a", table.CollationBin}, AlterDatabase{"b", table.CollationGeneralCI}, DropDatabase{"c"},
 			CreateTable{Schema: newTestSchema(t)}, AlterTable{Schema: newTestSchema(t)}, RenameTable{1, "d", "e"}, TruncateTable{2}, DropTable{3}, CancelJob{4},
 			PutView{"f", "g", "h", "i", true}, DropView{"j", "k"}, ReserveAutoIncrement{5, 6, 7}, FenceIdempotencyKey{key},
+			RequestErasure{table.RuleID{Position: 8, Index: 9}, key, 10},
 		},
 	}
 }

@@ -29,7 +29,6 @@ func (keeper *Keeper) ReadPayload(ctx context.Context, reference payload.Referen
 		defer cancel()
 		keeper.fetchIntoSlots(fetchContext, []*payload.Payload{collected})
 	}
-	// Until the node has derived the erasure or the scrub has refuted it, a tombstone makes the payload unavailable.
 	switch _, isErased := keeper.Erasures.FindErasure(reference); {
 	case isErased:
 		return nil, fmt.Errorf("%s: %w", reference, payload.ErrErased)
@@ -42,6 +41,7 @@ func (keeper *Keeper) ReadPayload(ctx context.Context, reference payload.Referen
 }
 
 // CollectPayloads is payload.Store.ReadPayloads, but asks peers for what the store lacks. references must fit in one request.
+// A tombstone for which the node has derived no erasure counts as damage.
 func (keeper *Keeper) CollectPayloads(ctx context.Context, references []payload.Reference) []payload.Payload {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout+estimateTransferTime(references))
 	defer cancel()
@@ -50,18 +50,19 @@ func (keeper *Keeper) CollectPayloads(ctx context.Context, references []payload.
 		var absent []*payload.Payload
 		for index := range payloads {
 			slot := &payloads[index]
-			if slot.State == payload.StateDamaged {
+			if _, isErased := keeper.Erasures.FindErasure(slot.Reference); isErased && slot.State == payload.StateErased {
+				continue
+			} else if slot.State == payload.StateDamaged || slot.State == payload.StateErased {
+				slot.State = payload.StateDamaged
 				sendIfEmpty(keeper.damageReports, slot.Position)
 			}
-			if _, isErased := keeper.FindErasure(slot.Reference); isErased {
-				slot.State, slot.Content = payload.StateErased, nil
-			} else if slot.State != payload.StatePresent && slot.State != payload.StateDiscarded {
+			if slot.State != payload.StatePresent && slot.State != payload.StateDiscarded {
 				absent = append(absent, slot)
 			}
 		}
 		keeper.fetchIntoSlots(ctx, absent)
 		absent = slices.DeleteFunc(absent, func(slot *payload.Payload) bool {
-			return slot.State == payload.StatePresent || slot.State == payload.StateLost || slot.State == payload.StateErased
+			return slot.State == payload.StatePresent || slot.State == payload.StateLost
 		})
 		if len(absent) == 0 || notify.Sleep(ctx, readRetryDelay) != nil {
 			return payloads

@@ -179,11 +179,12 @@ func (tracker *Tracker) deriveRequest(ctx context.Context, derived *derivedReque
 		return err
 	}
 	run := tracker.newDerivation(snapshot.WithContext(ctx), request, getInstant(&version))
-	since, err := run.findEarlierRequest(request.Party)
+	previous, _, err := run.readPrevious(catalog.ErasureRequestsID, &version)
 	if err != nil {
 		return err
 	}
-	effect, err := run.deriveEffect(tenures, since)
+	run.earlierRequests[request.Party] = getInstant(&previous)
+	effect, err := run.deriveEffect(tenures, getInstant(&previous))
 	derived.erased = effect.Erased
 	return err
 }

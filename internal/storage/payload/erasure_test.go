@@ -188,3 +188,24 @@ func TestDamagedJournalKeepsItsEarlierRecords(t *testing.T) {
 	node.crash()
 	require.Equal(t, 2, node.CountErasures())
 }
+
+func FuzzAnyJournalOpens(f *testing.F) {
+	node := newTestNode(f, 1, false)
+	node.commitBatches(5)
+	node.recordErasures(listCommitted(node.batches...)...)
+	journal, err := durable.ReadFile(node.disk, "/payloads/erasures")
+	require.NoError(f, err)
+	input := bytes.NewReader(journal)
+	_, err = durable.ReadRecord(input, durable.FileHeaderSize)
+	require.NoError(f, err)
+	header := journal[:len(journal)-input.Len()]
+	f.Add(journal[len(header)+durable.RecordHeaderSize:])
+	f.Fuzz(func(t *testing.T, record []byte) {
+		options := node.options
+		options.FS = vfs.NewMem()
+		require.NoError(t, errors.Join(options.FS.MkdirAll("/payloads", 0o700), durable.WriteFile(options.FS, "/payloads/erasures", durable.AppendRecord(slices.Clone(header), record))))
+		store, err := payload.Open(options)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(store.DeleteErased(t.Context()), store.Close()))
+	})
+}

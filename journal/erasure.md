@@ -1,0 +1,56 @@
+# Erasing past values
+
+**Problem.** A driver's phone number stayed on every node and in every backup after it was overwritten. [Erasure](../docs/reference/erasure.md) must remove the bytes everywhere, at a cost that follows the request and not the store, and no party may be able to make a node delete anything else.
+
+## Where the effect is computed
+
+| Option | Verdict |
+|---|---|
+| Replay stores the erased payloads in the state | Not built. It would have to read past versions, which a replica node has pruned, so one request could stall every commit on a verifier or an archive |
+| Verifiers derive them and report, and a quorum's report enters the state | Not built. It adds a transaction per party and request, and a value stays readable until then |
+| Each node derives them from the requests, outside replay | Built. Requests are independent, so eight run at once, and a reader can run the derivation itself instead of waiting for a thread |
+
+The specification blocked the past payloads of a key until it was derived. A sealed value does not carry its key, so the node instead delays every read of a past confidential value, and none of the present.
+It also refused to serve a derived payload to peers. That can deadlock: a verifier that lacks the payload does not countersign, and without a quorum nobody stops waiting for it. Peers now get it until the countersignature.
+
+`IS_READABLE` must answer without reading a slot, which may be in the archive. So the erased payloads are a hash table in memory, loaded from an append-only file.
+
+## One object per segment
+
+Objects were named by the hash of their content. Erasing would then write a new object and delete the old one. A sibling that lags would find its object missing and raise an alarm, and the object of a sibling that has lost its disk would never be found again.
+The name now depends only on the segment's heights, and an erasure overwrites the object. The price is that an upload can destroy what a sibling relies on, so it first merges the contents that only the object has.
+
+## Hashes that could confirm a guess
+
+| Hash | Result |
+|---|---|
+| A payload's | Covers 24 random bytes that exist nowhere else |
+| A statement's fingerprint, encrypted under the party's secret | Was invertible by the party. It is now masked with the salts of the transaction's payloads |
+| The same, for `UPDATE ... SET status = 1, phone = 'unchanged'` | The specification missed it: such a statement attaches nothing, and ORMs send it all the time. The record names up to 8 kept payloads |
+
+The specification called a payload that its own transaction replaces "erased from the start". Finding those would take a pass over every committed body. The origin sends one zero byte instead, so the value never leaves it.
+
+## What the tests found
+
+- A node with an empty disk recorded an erasure before its store had the segment, reported it as complete, and left the payload in the object that it had written before. It now waits until it knows the object's name.
+- A log node with an empty disk told the verifiers that it had no such payload, and then copied it from the leader, in three of the seven seeds of one scenario. Reports now repeat until no log node has it or can get it.
+- The relay's cache of compressed batches would have served an erased payload. Found by reading.
+
+## Costs
+
+On four cores of a shared VM with ext4, at a load average of 60 on 32 cores, one run each (`go test ./internal/storage/erasure ./internal/storage/payload -bench 'Derive|Erase' -cpu 4`):
+
+| Work | Result |
+|---|--:|
+| Deriving requests on a table of 10,000 rows | 24,000/s |
+| The same on 500,000 rows | 46,000/s; the difference is noise |
+| Deriving 250 requests per batch on one key | 12,000/s |
+| Deleting one of a million local payloads, with its three syncs | 2.2 ms |
+| The same in an archive directory, with objects of up to 16 MiB | 149 ms |
+
+## Faults that stay
+
+- **An invalid value under `HIDE UNREADABLE ROWS`.** Hiding it needs a decryption in the scan's filter, so `ORDER BY created_at LIMIT 10` without an index would decrypt the whole table for every honest user. Decrypting only the rows of a writer that has been caught
+  makes a query's result depend on what its node has seen before, and hides the row from the update that repairs it.
+- **An aborted transaction gives its keys to its readers.** They must get the key with the commit, or a writer could commit and never send it, and nobody knows the outcome before the order.
+- **A withheld payload leaves no evidence for a third party.** The log's signature proves that it had the payload, but nothing proves that it did not answer.
