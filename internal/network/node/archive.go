@@ -12,6 +12,7 @@ import (
 func (runtime *Runtime) MaintainArchive(ctx context.Context) error {
 	const cleanupInterval = 24 * time.Hour
 	runtime.RegisterGauge("archive_failing", "1 while sealed history cannot be moved to the archive or read from it.", func() float64 { return convertBool(runtime.Archive.IsFailing()) })
+	runtime.RegisterCounter("archive_reads_total", "Read requests to the archive at storage.archive_url.", runtime.Archive.CountReads)
 	for cleanupTime, clearTime := (time.Time{}), (time.Time{}); ; {
 		if err := notify.Sleep(ctx, runtime.ChoosePassInterval()); err != nil {
 			return err

@@ -71,7 +71,8 @@ type Options struct {
 type Archive struct {
 	options Options
 	local   directoryStore
-	remote  objectStore // nil without a URL.
+	remote  objectStore   // nil without a URL.
+	direct  *directReader // nil unless remote has one.
 	// frames has verified content, and indexes has the frameIndex of an object under index 0.
 	frames, indexes *byteCache
 	sealedFrames    *byteCache
@@ -81,8 +82,11 @@ type Archive struct {
 	// sealMutex is held shared while an object has no stub yet.
 	sealMutex   sync.RWMutex
 	isFailing   atomic.Bool
-	isProbing   atomic.Bool
 	readFailure atomic.Pointer[readFailure]
+	readCount   atomic.Uint64
+	silence     silenceMonitor
+	// hasOnlyRemoteFrames is set once Upload has found no local Object. With a URL, none is written.
+	hasOnlyRemoteFrames atomic.Bool
 	// markerMutex serializes prepareRemote.
 	markerMutex notify.Mutex
 	compression compressionMeter
@@ -103,13 +107,23 @@ func New(options Options) (*Archive, error) {
 			return nil, err
 		}
 		archive.remote = remote
+		if store, isS3 := remote.(s3Store); isS3 {
+			archive.direct = store.direct
+		}
 	}
 	archive.lifetime, archive.endLifetime = context.WithCancel(context.Background())
 	return archive, nil
 }
 
 // Close ends the requests to the remote archive.
-func (archive *Archive) Close() { archive.endLifetime() }
+func (archive *Archive) Close() {
+	if archive.endLifetime(); archive.direct != nil {
+		archive.direct.close()
+	}
+}
+
+// CountReads returns the number of reads from the remote archive so far.
+func (archive *Archive) CountReads() uint64 { return archive.readCount.Load() }
 
 // ClearCache makes the next reads fetch their frames again.
 func (archive *Archive) ClearCache() {
@@ -210,6 +224,7 @@ func (archive *Archive) Upload(ctx context.Context) (err error) {
 	}
 	readErr := archive.repeatFailedRead(ctx)
 	names, err := archive.listLocalObjects(objectSuffix, framedSuffix)
+	archive.hasOnlyRemoteFrames.Store(err == nil && !slices.ContainsFunc(names, isFramedObject))
 	uploads, ctx := errgroup.WithContext(ctx)
 	uploads.SetLimit(maxUploads / 2)
 	for ; len(names) > 0 && ctx.Err() == nil; names = names[1:] {

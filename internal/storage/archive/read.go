@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
@@ -15,8 +17,8 @@ const (
 	readTimeout, frameTimeout = 20 * time.Second, 5 * time.Second
 	// A read without an answer is repeated after a second, plus a second per megabyte.
 	minRepeatInterval, repeatIntervalPerByte = time.Second, time.Microsecond
-	// After a remote read has failed, others fail at once for retryDelayFactor times its duration, or until the failed
-	// read succeeds. A reader with another source thus spends at most a tenth of its time on the archive.
+	// After a remote read has failed, others fail at once until it succeeds, or until the archive answers another read after
+	// retryDelayFactor times its duration. A reader with another source thus spends at most a tenth of its time on the archive.
 	retryDelayFactor = 9
 	minRetryDelay    = time.Second
 	probeInterval    = 100 * time.Millisecond
@@ -28,15 +30,20 @@ type readFailure struct {
 	objectName string
 	err        error
 	retryTime  time.Time
+	// isLimitedToObject is set from retryTime on, once the archive has answered another read. The failure then suspends none.
+	isLimitedToObject atomic.Bool
 }
 
 func newMissingObjectError(name string) error { return fmt.Errorf("%w %s", ErrObjectMissing, name) }
 
+func isFramedObject(name string) bool { return strings.HasSuffix(name, framedSuffix) }
+
 // readRange returns fewer than length bytes if the object ends before.
 func (archive *Archive) readRange(ctx context.Context, name string, offset int64, length int, timeout time.Duration) ([]byte, error) {
-	data, err := archive.local.readRange(ctx, name, offset, length)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return data, err
+	if !archive.hasOnlyRemoteFrames.Load() || !isFramedObject(name) {
+		if data, err := archive.local.readRange(ctx, name, offset, length); !errors.Is(err, fs.ErrNotExist) {
+			return data, err
+		}
 	}
 	if archive.remote == nil {
 		if formerURL := archive.readMarkedURL(); formerURL != "" {
@@ -45,16 +52,25 @@ func (archive *Archive) readRange(ctx context.Context, name string, offset int64
 		return nil, newMissingObjectError(name)
 	}
 	start := time.Now()
-	if failure := archive.readFailure.Load(); failure != nil && start.Before(failure.retryTime) {
+	if failure := archive.readFailure.Load(); failure != nil && !failure.isLimitedToObject.Load() {
 		return nil, failure.err
 	}
-	requestContext, cancel := context.WithTimeout(ctx, timeout+time.Duration(length)*repeatIntervalPerByte)
+	if timeout == frameTimeout {
+		if err := archive.silence.beginRead(start); err != nil {
+			return nil, err
+		}
+		defer archive.silence.endRead()
+	}
+	if data, isRead := archive.readDirectly(ctx, name, offset, length, start.Add(minRepeatInterval)); isRead {
+		return data, nil
+	}
+	requestContext, cancel := context.WithDeadline(ctx, start.Add(timeout+time.Duration(length)*repeatIntervalPerByte))
 	defer cancel()
-	data, err = archive.readRemoteRange(requestContext, name, offset, length)
+	data, err := archive.readRemoteRange(requestContext, name, offset, length)
 	if errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
-		archive.readFailure.Store(&readFailure{name, err, time.Now().Add(max(minRetryDelay, retryDelayFactor*time.Since(start)))})
-		if archive.isProbing.CompareAndSwap(false, true) {
-			go archive.probeRemote()
+		failure := &readFailure{objectName: name, err: err, retryTime: time.Now().Add(max(minRetryDelay, retryDelayFactor*time.Since(start)))}
+		if previous := archive.readFailure.Load(); (previous == nil || previous.isLimitedToObject.Load()) && archive.readFailure.CompareAndSwap(previous, failure) {
+			go archive.probeRemote(failure)
 		}
 	}
 	return data, err
@@ -69,16 +85,36 @@ func (archive *Archive) readExactRange(ctx context.Context, name string, offset 
 }
 
 // probeRemote repeats the failed read while it suspends the others.
-func (archive *Archive) probeRemote() {
-	defer archive.isProbing.Store(false)
-	for failure := archive.readFailure.Load(); failure != nil && time.Now().Before(failure.retryTime); failure = archive.readFailure.Load() {
-		select {
-		case <-time.After(probeInterval):
+func (archive *Archive) probeRemote(failure *readFailure) {
+	for archive.WaitForRetry() && archive.readFailure.Load() == failure {
+		if time.Now().After(failure.retryTime) && archive.checkMarker(archive.lifetime) == nil {
+			failure.isLimitedToObject.Store(true)
 			_ = archive.repeatFailedRead(archive.lifetime) // Upload reports the outage.
-		case <-archive.lifetime.Done():
 			return
 		}
+		_ = archive.repeatFailedRead(archive.lifetime) // As above.
 	}
+}
+
+// readDirectly is the first attempt of a short read from S3.
+func (archive *Archive) readDirectly(ctx context.Context, name string, offset int64, length int, deadline time.Time) (data []byte, isRead bool) {
+	if archive.direct == nil || length > maxDirectBytes || ctx.Err() != nil || archive.lifetime.Err() != nil {
+		return nil, false
+	}
+	select {
+	case archive.readSlots <- struct{}{}:
+		defer func() { <-archive.readSlots }()
+	default:
+		return nil, false
+	}
+	data, err := archive.direct.readRange(ctx, name, offset, length, deadline)
+	if !errors.Is(err, errDirectReadsPaused) {
+		archive.readCount.Add(1)
+	}
+	if err == nil {
+		archive.silence.recordAnswer()
+	}
+	return data, err == nil
 }
 
 // repeatFailedRead returns an error while the object of the last failed read is unavailable. Otherwise reads resume at once.
@@ -125,7 +161,11 @@ func (archive *Archive) readWithTimeout(ctx context.Context, name string, offset
 		case slots <- struct{}{}:
 			slots, repetition, interval = nil, time.After(interval), 2*interval
 			go func() {
+				archive.readCount.Add(1)
 				data, err := archive.remote.readRange(ctx, name, offset, length)
+				if ctx.Err() == nil {
+					archive.silence.recordAnswer()
+				}
 				<-archive.readSlots
 				select {
 				case results <- readResult{data, err}:

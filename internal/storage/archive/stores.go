@@ -103,6 +103,8 @@ const (
 type s3Store struct {
 	client         *minio.Core
 	bucket, prefix string
+	// direct is nil behind a proxy.
+	direct *directReader
 }
 
 var regionPattern = regexp.MustCompile(`^[A-Za-z0-9._-]*$`)
@@ -144,7 +146,15 @@ func newS3Store(location *url.URL) (objectStore, error) {
 	if err != nil {
 		return nil, fmt.Errorf("archive endpoint=%s: %w", endpoint, err)
 	}
-	return s3Store{client, location.Host, strings.Trim(location.Path, "/")}, nil
+	store := s3Store{client: client, bucket: location.Host, prefix: strings.Trim(location.Path, "/")}
+	if proxy, err := transport.Proxy(&http.Request{URL: endpoint}); proxy == nil && err == nil {
+		store.direct = &directReader{presign: store.presignRead, tlsConfig: transport.TLSClientConfig.Clone()}
+	}
+	return store, nil
+}
+
+func (store s3Store) presignRead(ctx context.Context, name string) (*url.URL, error) {
+	return store.client.PresignedGetObject(ctx, store.bucket, path.Join(store.prefix, name), urlValidity, nil)
 }
 
 func (store s3Store) putObject(ctx context.Context, name string, content *io.SectionReader) error {

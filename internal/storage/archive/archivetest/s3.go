@@ -35,7 +35,9 @@ const (
 type S3Server struct {
 	// URL is an archive URL, whose objects are the files in Directory if the server is rclone.
 	URL, Directory string
-	IsDown         atomic.Bool
+	// DirectURL is URL without the proxy.
+	DirectURL string
+	IsDown    atomic.Bool
 	// Delay is the time.Duration added to each request.
 	Delay        atomic.Int64
 	RequestCount atomic.Int64
@@ -142,5 +144,6 @@ func startServer(t testing.TB, address string, command *exec.Cmd) *S3Server {
 	}))
 	t.Cleanup(proxy.Close)
 	server.URL = fmt.Sprintf("s3://%s/%s?region=%s&endpoint=%s", bucketName, prefix, region, proxy.URL)
+	server.DirectURL = strings.Replace(server.URL, proxy.URL, "http://"+address, 1)
 	return server
 }
