@@ -78,6 +78,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [replay-preparation](replay-preparation.md) | Deriving keys once, fewer allocations, and the loader of large states |
 | | [cold-reads](cold-reads.md) | Prefetching and speculation against serial disk reads |
 | | [cold-state](cold-state.md) | Witnesses, frames and index runs for state in an object store |
+| | [witnesses](witnesses.md) | Cold data that travels with its transaction, and the cost of a request |
 | | [cold-scans](cold-scans.md) | Schema jobs and scans in version order |
 | | [join-from-a-base](join-from-a-base.md) | The inventory, and how a verifier or a new party joins without copying history |
 | | [cold-versions](cold-versions.md) | Versions in shared objects, the local limit, and what 2 billion rows still need |

@@ -178,6 +178,16 @@ func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 	clustertest.RunSuccessfully(t, "vinterdb-audit", "export", "--genesis", n.GenesisFile, "--url", verifier.HTTPURL, "--token", verifier.Token, "--database", "trade",
 		"--height", earlyHeight, "--changes-to", n.queryText(n.OpenDB(prunedNode), "SELECT LEDGER_HEIGHT()"), "--output", t.TempDir())
 
+	witnessBytes, coldID := n.readMetric(prunedSibling, "witness_bytes_total"), 200
+	clustertest.WaitUntil(t, func() error { // A node that is behind gets no witnesses.
+		coldID++
+		n.executeWhenAccepted(n.OpenDB(prunedNode), fmt.Sprintf("UPDATE documents SET body = '' WHERE id = %d", coldID))
+		if n.readMetric(prunedSibling, "witness_bytes_total") < witnessBytes+documentBytes {
+			return errors.New("the sibling has received no witness of a cold row")
+		}
+		return nil
+	})
+
 	// Replay gets the cold rows from the other party, and statements fail.
 	server.IsDown.Store(true)
 	n.executeStatement(n.OpenDB(completeNode), "UPDATE documents SET amount = 0 WHERE id IN (1000, 5000, 12000)")
