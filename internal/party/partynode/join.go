@@ -26,11 +26,8 @@ const (
 	minOmittedVersionCount    = 10_000
 )
 
-func (partyNode *Node) countVersions() (versionCount uint64) {
-	snapshot := partyNode.State.Snapshot()
-	for _, id := range snapshot.ListTableIDs() {
-		versionCount += snapshot.VersionCount(id)
-	}
+func (partyNode *Node) countVersions() uint64 {
+	versionCount, _ := partyNode.State.Snapshot().CountVersionsAndRows()
 	return versionCount
 }
 

@@ -57,7 +57,7 @@ func (client Client) joinBase(ctx context.Context, options state.Options, join s
 	}
 	store, err := state.Join(ctx, options, join)
 	if err == nil {
-		_, rowCount := countVersionsAndRows(store.Snapshot())
+		_, rowCount := store.Snapshot().CountVersionsAndRows()
 		client.Logger.Info("fetched the live versions", "height", store.Height(), "row_count", rowCount, "base_run_count", len(store.BaseRuns().ListActive()))
 	}
 	return store, err
@@ -117,6 +117,8 @@ func (peer remotePeer) FetchJoinPlan(request state.PlanRequest, readPlan func(io
 	kind, encoded := framePlanRequest, canon.AppendUvarint(nil, request.RootHeight)
 	if request.Kind != state.PlanLiveRows {
 		kind, encoded = frameBasePlanRequest, append(encoded, byte(request.Kind))
+	} else {
+		encoded = canon.AppendUvarint(encoded, request.MaxRowCount) // The previous release ignores it.
 	}
 	return peer.client.callPeer(peer.ctx, peer.node, kind, encoded, readPlan)
 }

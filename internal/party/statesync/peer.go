@@ -121,6 +121,8 @@ func (server *stateServer) writeResponse(ctx context.Context, _ proof.Node, writ
 		plan := state.PlanRequest{RootHeight: proof.Height(reader.ReadUvarint())}
 		if kind == frameBasePlanRequest {
 			plan.Kind = state.PlanKind(reader.ReadUint8())
+		} else if reader.Remaining() > 0 {
+			plan.MaxRowCount = reader.ReadUvarint()
 		}
 		if err := reader.Finish(); err != nil || plan.Kind > state.PlanComplete {
 			return fmt.Errorf("invalid request for a join plan of kind=%d", plan.Kind)

@@ -62,15 +62,8 @@ func (scrubber Scrubber) Run(ctx context.Context) error {
 	}
 }
 
-func countVersionsAndRows(snapshot *state.Snapshot) (versionCount, rowCount uint64) {
-	for _, id := range snapshot.ListTableIDs() {
-		versionCount, rowCount = versionCount+snapshot.VersionCount(id), rowCount+snapshot.RowCount(id)
-	}
-	return versionCount, rowCount
-}
-
 func (scrubber Scrubber) runPass(ctx context.Context) error {
-	sleep, sliceStart, cursorSavedAt := chooseSleep(countVersionsAndRows(scrubber.Store.Snapshot())), time.Now(), time.Now()
+	sleep, sliceStart, cursorSavedAt := chooseSleep(scrubber.Store.Snapshot().CountVersionsAndRows()), time.Now(), time.Now()
 	return scrubber.Store.Scrub(state.ScrubHooks{
 		Repair: func(damage *state.DamageError) error { return scrubber.repairDamage(ctx, damage) },
 		Throttle: func(saveCursor func() error) (err error) {

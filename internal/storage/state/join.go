@@ -198,7 +198,11 @@ func (joiner *joiner) fetchPlanFrom(peer Peer, kind PlanKind) ([]byte, error) {
 	joiner.store = store
 	defer store.SuspendPacing()()
 	var plan *joinPlan
-	err = peer.FetchJoinPlan(PlanRequest{joiner.RootHeight, kind}, func(stream io.Reader) (err error) {
+	request := PlanRequest{RootHeight: joiner.RootHeight, Kind: kind}
+	if kind == PlanLiveRows {
+		request.MaxRowCount = joiner.options.MaxLocalBytes / indexBytesPerRow
+	}
+	err = peer.FetchJoinPlan(request, func(stream io.Reader) (err error) {
 		plan, err = store.importJoinPlan(stream, basePoint{joiner.RootHeight, joiner.ResultRoot}, kind)
 		return err
 	})

@@ -43,6 +43,8 @@ const (
 type PlanRequest struct {
 	RootHeight proof.Height
 	Kind       PlanKind
+	// MaxRowCount, unless 0, spares both nodes a plan of more rows, which the receiver would refuse.
+	MaxRowCount uint64
 }
 
 // indexBytesPerRow is a low estimate of a row's local index entries, with the runs from which a join merges them.

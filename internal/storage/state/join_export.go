@@ -69,6 +69,9 @@ func (store *Store) ExportJoinPlan(output io.Writer, request PlanRequest) error 
 	if err != nil {
 		return err
 	}
+	if _, rowCount := snapshot.CountVersionsAndRows(); request.MaxRowCount > 0 && rowCount > request.MaxRowCount {
+		return fmt.Errorf("the indexes of %d rows exceed the local limit, so the join needs base runs from the party's verifier", rowCount)
+	}
 	exporter := planExporter{store, snapshot, request.Kind, bufio.NewWriterSize(output, planBufferBytes)}
 	err = exporter.writeRecord(header)
 	var rowCounts []byte

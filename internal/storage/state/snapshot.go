@@ -156,6 +156,14 @@ func (snapshot *Snapshot) VersionCount(id table.ID) uint64 {
 // RowCount returns the exact number of rows of a table.
 func (snapshot *Snapshot) RowCount(id table.ID) uint64 { return snapshot.getCounts(id).rowCount }
 
+// CountVersionsAndRows adds up all tables.
+func (snapshot *Snapshot) CountVersionsAndRows() (versionCount, rowCount uint64) {
+	for _, counts := range snapshot.tables {
+		versionCount, rowCount = versionCount+counts.versionCount, rowCount+counts.rowCount
+	}
+	return versionCount, rowCount
+}
+
 // Get returns the row with the given primary key.
 func (snapshot *Snapshot) Get(id table.ID, key []byte) (row Row, found bool, err error) {
 	version, found, err := snapshot.findVersion(id, key, snapshot.height)
