@@ -1,16 +1,21 @@
 package membership_test
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/internal/tool/governance"
@@ -61,4 +66,47 @@ func TestNodeStartsAfterAnInterruptedRotation(t *testing.T) {
 	require.NoError(t, os.Remove(obstacle))
 	c.runAsAdmin(firstReplica, "key", "rotate")
 	c.insertEvent(firstReplica, 1)
+}
+
+// Without its membership file and data, the node knows only the genesis file, in which the key is valid and the log is the replaced one.
+func TestErasedNodeWithAKeyThatWasRetiredAfterARecoveryIsRefused(t *testing.T) {
+	t.Parallel()
+	const erased = "farm-replica2"
+	parties := []string{"farm", "mill"}
+	c := foundConsortium(t, parties, []string{"log1"})
+	names := []string{firstReplica, erased, "farm-verifier", "mill-replica1", "mill-verifier"}
+	c.insertEvent(firstReplica, 1, names...)
+	c.stopNodes(syscall.SIGTERM, "log1")
+	c.recoverLog("new1", "farm-verifier", c.collectApprovals("farm-verifier", parties, c.listRecoveryArguments("new1")...), "mill-verifier")
+	c.waitForEpoch(2, names...)
+	config := c.loadConfig(erased)
+	retiredKey := c.readFile(config.KeyFile)
+	c.runAsAdmin(erased, "key", "rotate")
+	currentKey, currentMembership := c.readFile(config.KeyFile), c.readFile(config.GetMembershipPath())
+	c.requireHealthy(c.insertEvent(firstReplica, 2, names...).Height - 1)
+
+	c.stopNodes(syscall.SIGTERM, erased)
+	c.writeFile(config.KeyFile, retiredKey)
+	require.NoError(t, errors.Join(os.Remove(config.GetMembershipPath()), os.RemoveAll(config.DataDirectory)))
+	c.startProcesses(erased)
+	clustertest.WaitUntil(t, func() error {
+		if log := c.readFile(c.getPath(erased, erased+".log")); !strings.Contains(log, "is retired") {
+			return fmt.Errorf("%s has not reported a refusal: %s", erased, log)
+		}
+		return nil
+	})
+	c.insertEvent(firstReplica, 3, "farm-verifier", "mill-replica1")
+	var status httpapi.Status
+	if apiclient.CallOwnNode(t.Context(), config, http.MethodGet, "/v1/status", nil, &status) == nil { // Otherwise it has exited.
+		require.False(t, status.Ready)
+		require.Zero(t, status.Height)
+	}
+	_ = c.processes[erased].command.Process.Signal(syscall.SIGTERM)
+	<-c.processes[erased].exited
+
+	c.writeFile(config.KeyFile, currentKey)
+	c.writeFile(config.GetMembershipPath(), currentMembership)
+	c.startNodes(erased)
+	c.requireHealthy(c.insertEvent(firstReplica, 4, erased).Height - 1)
+	c.requireCurrentEvents("1,2,3,4", erased)
 }

@@ -138,6 +138,7 @@ func (index *Index) rebuildLayout(ctx context.Context, expected *Outline, findIn
 	index.mutex.Lock()
 	index.recent = []*layout{rebuilt.retain()}
 	index.mutex.Unlock()
+	index.storage.Logger.Info("rebuilt the key index from its outline", "first_height", expected.runs[0].FirstHeight, "last_height", rebuilt.height)
 	index.startMerges(rebuilt)
 	index.updateAnchor()
 	return index.waitForManifest()

@@ -114,6 +114,9 @@ func (peer remotePeer) FetchSegment(request []byte, readEntries func(io.Reader) 
 }
 
 func (peer remotePeer) FetchJoinPlan(request state.PlanRequest, readPlan func(io.Reader) error) error {
+	if request.Kind == state.PlanComplete { // Its boundary recedes with each attempt.
+		peer.client.gracePeriod = maxGracePeriod
+	}
 	kind, encoded := framePlanRequest, canon.AppendUvarint(nil, request.RootHeight)
 	if request.Kind != state.PlanLiveRows {
 		kind, encoded = frameBasePlanRequest, append(encoded, byte(request.Kind))
