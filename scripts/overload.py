@@ -40,6 +40,7 @@ def measure_burst(arguments: argparse.Namespace, data_directory: str) -> None:
     print(f"capacity {capacity} tx/s at {cpu_time:.1f} us; p99 at half {before['latency_ms']['p99']:.0f} ms")
     print(f"burst: {burst['per_second']:.0f} tx/s ({burst['per_second'] / capacity:.0%}), p99 {burst['latency_ms']['p99']:.0f} ms, "
           f"{burst.get('refused', 0) / STEP_SECONDS:.0f} refused/s, p99 {burst.get('refusal_latency_ms', {}).get('p99', 0):.0f} ms")
+    print(f"reads: {report['steps'][1]['reads']['per_second']:.0f} per second in the burst; at the capacity, one follows each commit")
     print(f"p99 of each later second: {later_p99s}")
 
 

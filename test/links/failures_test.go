@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,10 +21,10 @@ import (
 
 var queueDuration = flag.Duration("queue-duration", 10*time.Minute, "length of BenchmarkQueue")
 
-// BenchmarkFailover kills a node under a pool of 600 transactions per second, alone or together with a second fault. It reports
-// the longest time without a commit, and the p99 of the 5 s from 5 s after the kill.
+// BenchmarkFailover kills or freezes a node under a pool of 600 transactions per second, alone or together with a second fault. It reports
+// the longest time without a commit, and the p99 of the 5 s from 5 s after the fault.
 func BenchmarkFailover(b *testing.B) {
-	for _, name := range []string{"leader", "fetcher", "leader+fetcher", "leader+slow-fetcher", "leader+slow-source", "leader+burst"} {
+	for _, name := range []string{"leader", "fetcher", "leader+fetcher", "leader+slow-fetcher", "leader+slow-source", "frozen-leader", "frozen-leader+burst"} {
 		b.Run(name, func(b *testing.B) { measureFailover(b, strings.Split(name, "+")) })
 	}
 }
@@ -42,6 +43,10 @@ func measureFailover(b *testing.B, faults []string) {
 		running.Go(func() {
 			if slowName, isSlow := strings.CutPrefix(fault, "slow-"); isSlow {
 				network.pauseRepeatedly(ctx, names[slowName], pausePatterns["pauses"])
+			} else if frozenName, isFrozen := strings.CutPrefix(fault, "frozen-"); isFrozen {
+				assert.NoError(b, network.SignalNodes(syscall.SIGSTOP, names[frozenName]))
+				<-ctx.Done()
+				network.KillNodes(names[frozenName])
 			} else if fault == "burst" {
 				burst := network.startPool(replicaNames, 6000)
 				time.Sleep(3 * time.Second)
