@@ -19,7 +19,7 @@ const (
 
 // ReadPayload implements payload.Reader.
 func (keeper *Keeper) ReadPayload(ctx context.Context, reference payload.Reference, buffer []byte) ([]byte, error) {
-	if content, state := keeper.Read(reference, buffer); state == payload.StatePresent {
+	if content, state := keeper.ReadInSequence(reference, buffer); state == payload.StatePresent {
 		return content, nil
 	}
 	collected := &keeper.CollectPayloads(ctx, []payload.Reference{reference})[0]

@@ -13,17 +13,22 @@ import (
 // Read appends the content of reference to buffer if the state is StatePresent, and otherwise returns buffer unchanged.
 // A payload without a slot is missing, and one whose slot is unreadable or has other content is damaged.
 func (store *Store) Read(reference Reference, buffer []byte) ([]byte, State) {
-	if _, isErased := store.FindErasure(reference); isErased {
+	return store.readThrough(nil, &reference, buffer)
+}
+
+// readThrough takes a window that may be nil.
+func (store *Store) readThrough(window *readWindow, reference *Reference, buffer []byte) ([]byte, State) {
+	if _, isErased := store.FindErasure(*reference); isErased {
 		return buffer, StateErased
 	}
 	store.indexMutex.RLock()
 	segment := store.findOpenSegment(reference.Position)
 	if segment == nil {
 		store.indexMutex.RUnlock()
-		return store.readFinished(&reference, buffer)
+		return store.readFinished(window, reference, buffer)
 	}
 	state, offset := StateMissing, uint32(0)
-	if index, found := segment.findSlot(reference.getID()); found && segment.slots[index].Reference == reference {
+	if index, found := segment.findSlot(reference.getID()); found && segment.slots[index].Reference == *reference {
 		state, offset = segment.slots[index].state, segment.slots[index].offset
 	}
 	isAcquired := state == StatePresent && segment.file.tryAcquire()
@@ -32,7 +37,7 @@ func (store *Store) Read(reference Reference, buffer []byte) ([]byte, State) {
 		return buffer, state
 	}
 	defer segment.file.release()
-	return readSlot(segment.file.File, offset, &reference, buffer)
+	return readSlot(window, segment.file.File, offset, reference, buffer)
 }
 
 // ReadPayloads returns the result of Read for each reference.
@@ -64,13 +69,13 @@ func (store *Store) findFinishedSegment(position proof.Position) *finishedSegmen
 	return nil
 }
 
-func (store *Store) readFinished(reference *Reference, buffer []byte) ([]byte, State) {
+func (store *Store) readFinished(window *readWindow, reference *Reference, buffer []byte) ([]byte, State) {
 	for {
 		segment := store.findFinishedSegment(reference.Position)
 		if segment == nil {
 			return buffer, StateMissing
 		}
-		content, state := store.readFinishedSlot(segment, reference, buffer)
+		content, state := store.readFinishedSlot(window, segment, reference, buffer)
 		// The segment may just have been moved or replaced.
 		if state != StateDamaged || store.findFinishedSegment(reference.Position) == segment {
 			return content, state
@@ -78,7 +83,7 @@ func (store *Store) readFinished(reference *Reference, buffer []byte) ([]byte, S
 	}
 }
 
-func (store *Store) readFinishedSlot(segment *finishedSegment, reference *Reference, buffer []byte) ([]byte, State) {
+func (store *Store) readFinishedSlot(window *readWindow, segment *finishedSegment, reference *Reference, buffer []byte) ([]byte, State) {
 	reader, err := store.openReader(segment)
 	if err != nil {
 		return buffer, StateDamaged
@@ -91,10 +96,13 @@ func (store *Store) readFinishedSlot(segment *finishedSegment, reference *Refere
 	case id != reference.getID() || int64(offset)+int64(reference.Length) >= reader.recordBytes:
 		return buffer, StateMissing
 	}
-	return readSlot(reader.content, offset, reference, buffer)
+	return readSlot(window, reader.content, offset, reference, buffer)
 }
 
-func readSlot(segment io.ReaderAt, offset uint32, reference *Reference, buffer []byte) ([]byte, State) {
+func readSlot(window *readWindow, segment io.ReaderAt, offset uint32, reference *Reference, buffer []byte) ([]byte, State) {
+	if content, found := window.findContent(segment, int64(offset), reference); found {
+		return append(buffer, content...), StatePresent
+	}
 	buffer = slices.Grow(buffer, 1+int(reference.Length))
 	slot := buffer[len(buffer):][:1+reference.Length]
 	if durable.ReadAt(segment, slot, int64(offset)) != nil {

@@ -174,6 +174,8 @@ func (node *testNode) requireComplete() {
 		} else {
 			require.Equal(node.t, payload.StatePresent, state, expected.Reference)
 			require.Equal(node.t, "prefix"+string(expected.Content), string(actual))
+			actual, _ = node.ReadInSequence(expected.Reference, []byte("prefix"))
+			require.Equal(node.t, "prefix"+string(expected.Content), string(actual))
 		}
 	}
 	var records []payload.Record
