@@ -9,7 +9,7 @@ import (
 
 // A leaf ends with the entry that brings it to either limit.
 const (
-	maxLeafEntries = 16
+	MaxLeafEntries = 16
 	fullLeafBytes  = 1024
 )
 
@@ -54,7 +54,7 @@ func (writer *LeafWriter) Add(entry LeafEntry, sharedLength int) (isFull bool) {
 	writer.encoded = binary.AppendVarint(append(encoded, entry.Key[sharedLength:]...), int64(entry.Version-writer.previousVersion))
 	writer.previousVersion = entry.Version
 	writer.entryCount++
-	return writer.entryCount == maxLeafEntries || len(writer.encoded) >= fullLeafBytes
+	return writer.entryCount == MaxLeafEntries || len(writer.encoded) >= fullLeafBytes
 }
 
 // Finish returns the leaf, which is valid until the next Add, and starts an empty one.

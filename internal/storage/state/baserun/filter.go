@@ -236,6 +236,13 @@ func (index *Index) listPacks() (packs []*filterPack) {
 	return packs
 }
 
+// IsSearchedEverywhere reports whether most filters of the index are in use.
+func (index *Index) IsSearchedEverywhere() bool {
+	packs := index.listPacks()
+	count := len(packs)
+	return 2*len(slices.DeleteFunc(packs, (*filterPack).isInUse)) < count
+}
+
 // listInheritedPacks returns the packs of section whose keys overlap a pack of previous that is in use.
 func (section *Section) listInheritedPacks(previous *Index) (packs []*filterPack) {
 	ranges := section.listPackRanges()

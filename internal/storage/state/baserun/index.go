@@ -2,19 +2,22 @@ package baserun
 
 import (
 	"bytes"
+	"context"
 	"math/bits"
 	"runtime"
 
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/base/offheap"
+	"github.com/vinterhall/vinterdb/internal/base/pacing"
 	"github.com/vinterhall/vinterdb/internal/storage/state/sortedrun"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
 )
 
 // Index is the sections with one ID in adjacent runs. For equal keys, the newest run wins. It is safe for concurrent use.
 type Index struct {
-	sections []*Section // The oldest is first.
-	lastKey  []byte
+	sections  []*Section // The oldest is first.
+	lastKey   []byte
+	leafCount uint64
 }
 
 // ListIndexes groups the sections of runs, which start with the oldest.
@@ -27,6 +30,7 @@ func ListIndexes(runs []*Run) map[keyrun.BaseSectionID]*Index {
 				index = new(Index)
 				indexes[section.BaseSectionID] = index
 			}
+			index.leafCount += section.LeafCount
 			if index.sections = append(index.sections, section); bytes.Compare(section.lastKey, index.lastKey) > 0 {
 				index.lastKey = section.lastKey
 			}
@@ -133,6 +137,30 @@ func (index *Index) ExcludesKey(key []byte, filtering Filtering) bool {
 		}
 	}
 	return hasAllFilters
+}
+
+// EstimateKeyCount returns an upper bound, which is exact for short keys in one run.
+func (index *Index) EstimateKeyCount() int64 { return int64(index.leafCount) * keyrun.MaxLeafEntries }
+
+// VisitKeys passes the key of each entry of each run, past the archive's cache. It waits out outages of the archive.
+func (index *Index) VisitKeys(ctx context.Context, pacer *pacing.Pacer, visit func(key []byte)) error {
+	stream := &pageStream{ctx: ctx}
+	defer stream.close()
+	for _, section := range index.sections {
+		entries := cursor{section: section, readPage: func(section *Section, page int) ([]byte, error) {
+			if pacer.PauseIfDue(); ctx.Err() != nil {
+				return nil, ctx.Err()
+			}
+			return stream.readPage(section, page)
+		}}
+		for isValid := entries.SeekFirst(new(sortedrun.Selection)); isValid; isValid = entries.Next() {
+			visit(entries.entry.Key)
+		}
+		if entries.err != nil {
+			return entries.err
+		}
+	}
+	return nil
 }
 
 // IsAfterLastKey reports whether key is above all keys.

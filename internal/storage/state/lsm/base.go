@@ -21,7 +21,10 @@ const maxGapSearches, gapsPerSearch = 8, 32
 
 // baseSpace is the base runs of one space.
 type baseSpace struct {
-	index *baserun.Index
+	db     *DB
+	space  Space
+	filter *filterState
+	index  *baserun.Index
 	// gaps last as long as the runs, because finding one reads the archive.
 	gaps *gapCache
 	// witnessedGaps are those that DB.ListBaseLeaves has shown to the other nodes.
@@ -83,7 +86,7 @@ func (db *DB) SetBase(ctx context.Context, indexes map[Space]*baserun.Index) {
 	var searches errgroup.Group
 	searches.SetLimit(maxGapSearches)
 	for space, index := range indexes {
-		base := &baseSpace{index: index, gaps: newGapCache(), witnessedGaps: newGapCache(), skipsGaps: db.hasRandomKeys(space)}
+		base := &baseSpace{db: db, space: space, filter: db.getFilterState(space), index: index, gaps: newGapCache(), witnessedGaps: newGapCache(), skipsGaps: db.hasRandomKeys(space)}
 		if spaces[space] = base; base.skipsGaps {
 			continue
 		}
@@ -153,10 +156,10 @@ func (base *baseSpace) isKnownAbsent(key []byte, valueCount int) bool {
 	if base == nil || base.index.IsAfterLastKey(key) {
 		return true
 	}
-	if !base.skipsGaps {
-		if known, found := base.gaps.getGap(key); found && (valueCount == 0 || !bytes.HasPrefix(known.upper, key)) {
-			return true
-		}
+	if base.skipsGaps {
+		return base.excludesFromBase(key, valueCount)
+	} else if known, found := base.gaps.getGap(key); found && (valueCount == 0 || !bytes.HasPrefix(known.upper, key)) {
+		return true
 	}
 	return base.index.ExcludesKey(key, baserun.FilterValues(valueCount))
 }

@@ -63,9 +63,7 @@ func (writer *Writer) Put(space Space, entry *sortedrun.Entry) {
 		return
 	}
 	writer.output.encoder.Add(entry)
-	if !entry.IsRemoved {
-		writer.filters.addKey(entry.Key)
-	}
+	writer.filters.addKey(entry.Key, entry.IsRemoved)
 }
 
 // Set is Put for an entry without a version.

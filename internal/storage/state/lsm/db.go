@@ -6,6 +6,7 @@
 package lsm
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -65,6 +66,8 @@ type DB struct {
 	closeMutex        sync.RWMutex
 	isClosed          atomic.Bool
 	background        sync.WaitGroup
+	lifetime          context.Context
+	endLifetime       context.CancelFunc
 	commitUrgencyBits atomic.Uint64
 
 	commitMutex     sync.Mutex
@@ -76,6 +79,7 @@ type DB struct {
 // Open opens or creates the database.
 func Open(options Options) (_ *DB, err error) {
 	db := &DB{options: options, cache: sortedrun.NewCache(options.CacheBytes)}
+	db.lifetime, db.endLifetime = context.WithCancel(context.Background())
 	if err = durable.MakeDirectory(options.FS, options.Directory); err == nil {
 		db.lock, err = options.FS.Lock(db.getPath(lockName))
 	}
@@ -134,6 +138,7 @@ func (db *DB) Close() error {
 	db.closeMutex.Lock()
 	db.isClosed.Store(true)
 	db.closeMutex.Unlock()
+	db.endLifetime()
 	result := make(chan error, 1)
 	go func() {
 		db.background.Wait()

@@ -88,19 +88,32 @@ type filterState struct {
 	// fileBytes is the valid length of the file that holds complete, or 0. DB.commitMutex guards both fields.
 	fileBytes     int64
 	unsavedHashes []byte
+
+	covering coveringFilter
 }
 
 // filterUpdate adds the keys of one commit to the filters of a space. The zero value has nothing to flush.
 type filterUpdate struct {
 	state              *filterState
 	building, complete filterWriter
+	// covering has the two filters of filterState.covering.
+	covering [2]filterWriter
 }
 
 func (state *filterState) beginUpdate() filterUpdate {
-	return filterUpdate{state, filterWriter{filter: state.building}, filterWriter{filter: state.complete.Load()}}
+	covering := [2]filterWriter{{filter: state.covering.building}, {filter: state.covering.complete.Load()}}
+	return filterUpdate{state, filterWriter{filter: state.building}, filterWriter{filter: state.complete.Load()}, covering}
 }
 
-func (update *filterUpdate) addKey(key []byte) {
+func (update *filterUpdate) addKey(key []byte, isRemoved bool) {
+	for index := range update.covering {
+		if update.covering[index].filter != nil {
+			update.covering[index].addKey(key)
+		}
+	}
+	if isRemoved {
+		return
+	}
 	if update.building.filter != nil {
 		update.building.addKey(key)
 	}
@@ -112,11 +125,17 @@ func (update *filterUpdate) addKey(key []byte) {
 func (update *filterUpdate) flushHashes() {
 	update.building.flushHashes()
 	update.complete.flushHashes()
+	update.covering[0].flushHashes()
+	update.covering[1].flushHashes()
 }
 
 // excludesKey takes a result of cutPrefix.
 func (state *filterState) excludesKey(key []byte, valueCount int) bool {
-	filter := state.complete.Load()
+	return state.complete.Load().excludesKey(key, valueCount)
+}
+
+// excludesKey accepts a nil receiver.
+func (filter *keyFilter) excludesKey(key []byte, valueCount int) bool {
 	if filter == nil || filter.valueCount != valueCount {
 		return false
 	}

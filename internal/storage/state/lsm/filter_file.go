@@ -118,9 +118,8 @@ func (db *DB) dropFilter(space Space) error {
 	if state.building != nil {
 		return nil // Its build has reserved the memory.
 	}
-	if filter := state.complete.Swap(nil); filter != nil {
-		db.filterWordCount -= int64(len(filter.words))
-	}
+	db.releaseFilter(state.complete.Swap(nil))
+	db.releaseFilter(state.covering.complete.Swap(nil))
 	state.fileBytes, state.unsavedHashes = 0, nil
 	return db.options.FS.RemoveAll(db.getFilterPath(hex.EncodeToString(space[:])))
 }

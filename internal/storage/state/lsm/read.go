@@ -116,6 +116,10 @@ func (db *DB) PrefetchFilter(space Space, key []byte) {
 			word, _ := filter.locateKey(key)
 			cpucache.PrefetchValue(word)
 		}
+		if filter := state.covering.complete.Load(); filter != nil {
+			word, _ := filter.locateKey(key)
+			cpucache.PrefetchValue(word)
+		}
 	}
 }
 
