@@ -16,6 +16,7 @@ With a local limit, every node read its archive in replay for each cold row: [1,
 | A busy old row | Attach it each time; omit it while every node must still have it | Omit it. All nodes add the same witnesses in the same order, so the origin's cache tells what the others have |
 | Index entries | Whole pages of 16 KiB; leaves with paths | Leaves. A cursor takes a partial page, and loads the whole one if it leaves the supplied part |
 | A row that a unique key finds | Only its version, as specified; the leaves too | The leaves. Replay scans the index, and a second path for that would have to charge the same work |
+| A node that falls behind | Witnesses only in the ledger's cache of 8 MiB of batches, as before; 64 MiB of them alone | The latter. The cache lasts half a second at the peak, and a party without its archive would not have caught up after one pause |
 | Runs that a merge has replaced | Keep them for the conflict window, as specified; fall back | Fall back. Nodes switch within seconds, and only leaves are affected |
 
 ## What went wrong

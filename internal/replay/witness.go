@@ -24,13 +24,9 @@ const (
 // addWitnesses passes the witnesses of a batch to the store. They only fill caches.
 func (replayer *Replayer) addWitnesses(batch *proof.Batch) {
 	var witnesses [][]byte
-	for i := range batch.Submissions {
-		for j := range batch.Submissions[i].Transactions {
-			for _, attachment := range batch.Submissions[i].Transactions[j].Attachments {
-				if attachment.Kind == proof.AttachmentWitness && attachment.Content != nil {
-					witnesses = append(witnesses, attachment.Content)
-				}
-			}
+	for _, attachment := range batch.AllAttachments() {
+		if attachment.Kind == proof.AttachmentWitness && attachment.Content != nil {
+			witnesses = append(witnesses, attachment.Content)
 		}
 	}
 	if len(witnesses) > 0 {
@@ -46,7 +42,7 @@ type witnessTurn struct {
 
 // takeWitnessTurn requires the pipeline's mutex.
 func (stages *pipeline) takeWitnessTurn(batch *proof.Batch) (turn witnessTurn) {
-	if turn.previous = stages.witnessesAdded; len(batch.EncodeWithContents()) > len(batch.Encoded) {
+	if turn.previous = stages.witnessesAdded; batch.AttachedBytes > 0 {
 		turn.own = make(chan struct{})
 		stages.witnessesAdded = turn.own
 	}

@@ -34,6 +34,7 @@ func (partyNode *Node) replayLedger(ctx context.Context, onApplied func(*proof.B
 		}
 		batch, err := partyNode.WaitForBatch(ctx, height)
 		if err == nil {
+			partyNode.Ledger.RestoreWitnesses(batch)
 			err = limiter.addBatch(ctx, batch)
 		}
 		return batch, partyNode.Ledger.Membership().At(height), err

@@ -77,12 +77,13 @@ type head struct {
 //
 // The first failed write or sync fails the store for good, because the file's content is then unknown.
 type Store struct {
-	options  Options
-	segments *segmentReader
-	index    *durable.Array
-	tree     *hashtree.Tree
-	syncMark vfs.File
-	cache    batchCache
+	options   Options
+	segments  *segmentReader
+	index     *durable.Array
+	tree      *hashtree.Tree
+	syncMark  vfs.File
+	cache     batchCache
+	witnesses recentWitnesses
 
 	base atomic.Pointer[base]
 	// needsNewReader selects prunableSyncPointFormat.

@@ -130,6 +130,7 @@ func (store *Store) stageBatch(batch *proof.Batch) error {
 		return err
 	}
 	store.stageRecord(recordBatch, batch.Encoded)
+	store.witnesses.addBatch(batch)
 	store.cache.addBatch(batch)
 	store.isLastBatchSmall = len(batch.Encoded) <= maxSmallBatchBytes
 	return nil

@@ -149,19 +149,22 @@ func (store *Store) ReadEncodedBatch(height proof.Height) ([]byte, error) {
 
 // AttachContents returns an encoded batch followed by the contents that the store has.
 func (store *Store) AttachContents(encoded []byte) []byte {
-	if header, err := proof.DecodeHeader(encoded); err != nil || header.TransactionCount == 0 || !store.hasSlots(&header) {
+	if header, err := proof.DecodeHeader(encoded); err != nil || header.TransactionCount == 0 || !store.hasSlots(&header) && !store.options.Ledger.HasWitnesses(header.Height) {
 		return encoded
 	}
 	batch, err := proof.DecodeBatch(encoded)
 	if err != nil || batch.CountBytes() > maxBatchBytes {
 		return encoded
 	}
+	store.options.Ledger.RestoreWitnesses(batch)
 	attached, hasContent := append(make([]byte, 0, batch.CountBytes()+len(encoded)/minDeclarationBytes+1), encoded...), false
 	for id, attachment := range batch.AllAttachments() {
 		flagOffset, state := len(attached), StateMissing
 		attached = canon.AppendBool(attached, false)
 		if attachment.Kind == proof.AttachmentPayload {
 			attached, state = store.Read(NewReference(id, attachment), attached)
+		} else if attachment.Content != nil {
+			attached, state = append(attached, attachment.Content...), StatePresent
 		}
 		if state == StatePresent {
 			canon.AppendBool(attached[:flagOffset], true)

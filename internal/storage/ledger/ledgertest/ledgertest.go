@@ -42,6 +42,11 @@ func BuildBatchWithPayloads(store *ledger.Store, contentLists ...[][]byte) *proo
 	return buildBatch(store, nil, transactions)
 }
 
+// BuildBatchWithAttachments is BuildBatch with one transaction.
+func BuildBatchWithAttachments(store *ledger.Store, attachments ...proof.Attachment) *proof.Batch {
+	return buildBatch(store, nil, []proof.Transaction{{Attachments: attachments}})
+}
+
 func buildBatch(store *ledger.Store, change *proof.ConfigChange, transactions []proof.Transaction) *proof.Batch {
 	membership, previous := store.Membership().Latest(), store.LastHeader()
 	timestamp := previous.Timestamp.Add(time.Millisecond)
