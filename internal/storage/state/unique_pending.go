@@ -9,18 +9,14 @@ type pendingKeys struct {
 	// schema is that of all those writes, or nil if there are none. isIncomplete is set if they had several.
 	schema       *table.Schema
 	isIncomplete bool
-	hashes       map[uint64]struct{}
+	hashes       hashSet
 	keyBuffer    []byte
 	// unhashedRows wait for a lookup. A bulk write is mostly committed before there is one.
 	unhashedRows [][]byte
 }
 
 func (pending *pendingKeys) reset() {
-	const maxRetainedCount = 1024
-	if len(pending.hashes) > maxRetainedCount {
-		pending.hashes = nil
-	}
-	clear(pending.hashes)
+	pending.hashes.reset()
 	pending.schema, pending.isIncomplete, pending.unhashedRows = nil, false, nil
 }
 
@@ -29,24 +25,17 @@ func (pending *pendingKeys) addRow(target *tableStore, schema *table.Schema, wri
 	pending.isIncomplete = pending.isIncomplete || pending.schema != nil && pending.schema != schema
 	pending.schema = schema
 	switch {
-	case len(pending.hashes) >= maxEagerHashCount:
+	case pending.hashes.count >= maxEagerHashCount:
 		pending.unhashedRows = append(pending.unhashedRows, write.Data)
 	case write.Entries == nil:
 		pending.hashRow(target, write.Data)
 	default:
 		for position := range schema.Indexes {
 			if index, entry := &schema.Indexes[position], write.Entries.GetEntry(position); index.Unique {
-				pending.addHash(target.hashUniqueKey(index, entry[:len(entry)-len(write.Key)]))
+				pending.hashes.addHash(target.hashUniqueKey(index, entry[:len(entry)-len(write.Key)]))
 			}
 		}
 	}
-}
-
-func (pending *pendingKeys) addHash(hash uint64) {
-	if pending.hashes == nil {
-		pending.hashes = map[uint64]struct{}{}
-	}
-	pending.hashes[hash] = struct{}{}
 }
 
 func (pending *pendingKeys) hashRemainingRows(target *tableStore) {
@@ -73,7 +62,7 @@ func (pending *pendingKeys) hashKey(target *tableStore, schema *table.Schema, in
 		pending.isIncomplete = true // Commit reports the error.
 	}
 	pending.keyBuffer = key
-	pending.addHash(target.hashUniqueKey(index, key))
+	pending.hashes.addHash(target.hashUniqueKey(index, key))
 }
 
 // coversIndex reports whether the writes were hashed for an index of schema. An index keeps its keys as long as its ID.
@@ -92,6 +81,5 @@ func (buffers *batchBuffers) mayHaveUniqueKey(target *tableStore, schema *table.
 	}
 	pending := &batch.uniqueKeys
 	pending.hashRemainingRows(target)
-	_, found := pending.hashes[hash]
-	return found || pending.isIncomplete || !pending.coversIndex(schema, id)
+	return pending.hashes.hasHash(hash) || pending.isIncomplete || !pending.coversIndex(schema, id)
 }
