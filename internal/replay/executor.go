@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
@@ -83,6 +84,9 @@ func (executor *executor) beginBatch(writer *state.Writer, prepared *Prepared) {
 	executor.writer, executor.serialReader = writer, serialReader{writer, executor}
 	executor.hasTableChanges, executor.stallTime, executor.progress = false, 0, progress{prepared: prepared, gaps: &executor.gaps}
 	executor.beginReading(&executor.serialReader, writer.Catalog(), prepared)
+	if !memorybudget.ShouldReuseBuffer() {
+		executor.changes, executor.entries, executor.prefixes, executor.finalChecks.writes = changeSet{}, entryList{}, prefixCache{}, nil
+	}
 }
 
 // beginReading is the part of beginBatch that a speculative executor needs.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/base/signature"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
@@ -127,6 +128,9 @@ func (replayer *Replayer) releaseBodies(prepared *Prepared) {
 }
 
 func (replayer *Replayer) releaseDecoder(decoder *bodyDecoder) {
+	if !memorybudget.ShouldReuseBuffer() {
+		return
+	}
 	decoder.Reset()
 	decoder.submissions.Reset()
 	decoder.bodies.Reset()

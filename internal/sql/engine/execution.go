@@ -95,7 +95,8 @@ func (execution *execution) release() {
 	execution.memory.Release()
 	execution.spillFile.Close()
 	execution.job.Finish()
-	if cap(execution.template.Parameters)+cap(execution.template.RepeatedParameters) > maxRetainedParameters || cap(execution.scratch) > maxRetainedBytes {
+	if cap(execution.template.Parameters)+cap(execution.template.RepeatedParameters) > maxRetainedParameters || cap(execution.scratch) > maxRetainedBytes ||
+		!memorybudget.ShouldReuseBuffer() {
 		return
 	}
 	execution.template.Reset()

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -75,7 +76,9 @@ func (writer *Writer) AdoptRows(prefetcher *Prefetcher) error {
 	writer.buffers.slots, prefetcher.slots = prefetcher.slots, writer.buffers.slots
 	slots, layers, loadedHeight := writer.buffers.slots.slots, writer.store.layers.Load(), prefetcher.base.height
 	prefetcher.store, prefetcher.base = nil, nil
-	prefetcherPool.Put(prefetcher)
+	if memorybudget.ShouldReuseBuffer() {
+		prefetcherPool.Put(prefetcher)
+	}
 	for index := range slots {
 		slot := &slots[index]
 		if loadedHeight != writer.base.height {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/bitmap"
 	"github.com/vinterhall/vinterdb/proof"
@@ -29,8 +30,6 @@ type batchBuffers struct {
 	record     resultRecord
 	payload    []byte
 	bitmaps    []*bitmap.Tree
-	// oversizedCount is the number of consecutive batches that needed far smaller buffers.
-	oversizedCount int
 }
 
 // acquireBuffers requires Store.batchMutex, as do the functions that release buffers.
@@ -61,12 +60,11 @@ func (store *Store) releaseCommittedBuffers(height proof.Height) {
 }
 
 func (store *Store) releaseBuffers(buffers *batchBuffers) {
-	const maxExcessFactor, maxIdleSlotCount, maxIdleTableCount, maxOversizedCount = 16, 8192, 64, 256
-	if slots := buffers.slots.slots; cap(slots) <= maxIdleSlotCount+maxExcessFactor*len(slots) {
-		buffers.oversizedCount = 0
-	}
-	buffers.oversizedCount++
-	if buffers.oversizedCount > maxOversizedCount || len(buffers.tables) > maxIdleTableCount+2*len(buffers.usedTables) {
+	const maxIdleTableCount = 64
+	if len(buffers.tables) > maxIdleTableCount+2*len(buffers.usedTables) {
+		return
+	} else if !memorybudget.ShouldReuseBuffer() {
+		store.idleBuffers = nil // Those at the bottom of the stack are seldom used.
 		return
 	}
 	for _, batch := range buffers.usedTables {
