@@ -21,7 +21,10 @@ func (session *Session) prepareNamedStatement(tree *ast.Prepare) error {
 		text = stored.value.Text()
 	}
 	session.statement.namedText = text
-	return session.objects.addStatement(tree.Name, len(text), func() (*preparedStatement, error) { return session.prepareStatement(text) })
+	return session.objects.addStatement(tree.Name, len(text), func() (*preparedStatement, error) {
+		prepared, _, err := session.prepareStatement(text)
+		return prepared, err
+	})
 }
 
 func (execution *execution) executeNamedStatement(tree *ast.Execute) error {

@@ -2,12 +2,12 @@ package engine
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 	"weak"
 
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/scalar/temporal"
@@ -17,26 +17,25 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// preparedStatement keeps the default database and the grammar of the time at which it was prepared.
+// preparedStatement keeps the default database and the grammar of the time at which it was prepared. Connections that
+// prepare the same text share one, so it is usually in the CPU's cache. It is safe for concurrent use.
 type preparedStatement struct {
-	session *Session
 	// text is as the client sent it. key.text lacks the key of hints.
 	text  string
 	hints parse.TransactionHints
 	key   statementKey
 	// cached is weak, so that prepared statements cannot keep more plans in memory than the cache allows.
-	cached         weak.Pointer[statement]
+	cached         atomic.Pointer[weak.Pointer[statement]]
 	planSize       int
 	parameterCount int
-	columns        []wire.Column
 }
 
 // Prepare implements wire.Session.
-func (session *Session) Prepare(text string) (wire.Statement, error) {
+func (session *Session) Prepare(text string) (wire.Statement, []wire.Column, error) {
 	session.startStatement(text)
 	session.statement.isPrepare, session.statement.coversWholeText = true, true
-	prepared, err := session.prepareStatement(text)
-	return prepared, session.finishStatement(err)
+	prepared, columns, err := session.prepareStatement(text)
+	return prepared, columns, session.finishStatement(err)
 }
 
 // RefusePrepare implements wire.Session.
@@ -46,27 +45,40 @@ func (session *Session) RefusePrepare(text string, cause error) error {
 	return session.finishStatement(session.requests.settleRefusal(text, cause))
 }
 
-func (session *Session) prepareStatement(text string) (prepared *preparedStatement, err error) {
+func (session *Session) prepareStatement(text string) (prepared *preparedStatement, columns []wire.Column, err error) {
 	hints, err := parse.ReadTransactionHints(text, session.ParserOptions)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	prepared = &preparedStatement{session: session, text: text, hints: hints, key: session.newStatementKey(hints.RemoveKey(text))}
+	prepared = &preparedStatement{text: text, hints: hints, key: session.newStatementKey(hints.RemoveKey(text))}
 	prepared.planSize = prepared.key.estimatePlanSize()
+	prepared.cached.Store(new(weak.Pointer[statement]))
 	execution := session.acquireExecution()
 	defer execution.release()
 	cached := prepared.loadStatement(execution)
 	if err := cached.checkHints(&hints); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	prepared.parameterCount = cached.parsed.ParameterCount
 	if hints.HasPlaceholder {
 		prepared.parameterCount++
 	}
 	if query, isQuery := cached.parsed.Tree.(ast.SelectStatement); isQuery && query.GetInto() == nil && !cached.parsed.DiscardsResult {
-		prepared.columns, err = execution.describeQuery(cached)
+		columns, err = execution.describeQuery(cached)
 	}
-	return prepared, err
+	return cached.sharePrepared(prepared), columns, err
+}
+
+// sharePrepared returns prepared, which has this statement's key, or an equal one of another connection.
+func (statement *statement) sharePrepared(prepared *preparedStatement) *preparedStatement {
+	if shared := statement.prepared.Load(); shared != nil && shared.text == prepared.text {
+		return shared
+	}
+	// The cache does not account for a literal idempotency key, and no other connection has the same one.
+	if prepared.hints.Key == "" {
+		statement.prepared.Store(prepared)
+	}
+	return prepared
 }
 
 // describeQuery returns the result columns, or nil if they are not known before the query runs. It starts no transaction.
@@ -91,24 +103,21 @@ func (prepared *preparedStatement) loadStatement(execution *execution) *statemen
 	if err := execution.reservePlan(prepared.key.text, prepared.planSize); err != nil {
 		return &statement{err: err}
 	}
-	cached := prepared.cached.Value()
+	cached := prepared.cached.Load().Value()
 	if cached == nil || cached.err != nil { // KILL can interrupt the parsing.
-		cached = prepared.session.engine.statements.loadStatement(prepared.session.Context(), prepared.key)
-		prepared.cached = weak.Make(cached)
+		cached = execution.session.engine.statements.loadStatement(execution.session.Context(), prepared.key)
+		prepared.cached.Store(new(weak.Make(cached)))
 	}
 	return cached
 }
 
 func (prepared *preparedStatement) GetText() string { return prepared.text }
 
-func (prepared *preparedStatement) GetMemory() cpucache.Region { return cpucache.NewRegion(prepared) }
-
 func (prepared *preparedStatement) ParameterCount() int { return prepared.parameterCount }
 
-func (prepared *preparedStatement) Columns() []wire.Column { return prepared.columns }
-
-func (prepared *preparedStatement) Execute(parameters []wire.Parameter) error {
-	session := prepared.session
+// Execute implements wire.Session.
+func (session *Session) Execute(statement wire.Statement, parameters []wire.Parameter) error {
+	prepared := statement.(*preparedStatement)
 	session.startStatement(prepared.text)
 	execution := session.acquireExecution()
 	defer execution.release()

@@ -51,6 +51,8 @@ type statement struct {
 	plans atomic.Pointer[[]*statementPlan]
 	// tokens is set by the first fingerprint.
 	tokens atomic.Pointer[encodedTokens]
+	// prepared is nil, or what the connections share that have last prepared the statement.
+	prepared atomic.Pointer[preparedStatement]
 	// isLong says that the last execution needed turns.
 	isLong atomic.Bool
 	// isCached and viewSize, the sum over plans, are guarded by the cache's mutex.

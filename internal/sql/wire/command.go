@@ -38,11 +38,14 @@ type Session interface {
 	// Query executes text and writes one OK packet or result set per statement
 	// to the connection. All but the last have StatusMoreResults set.
 	Query(text string) error
-	// Prepare parses a statement with placeholders.
-	Prepare(text string) (Statement, error)
+	// Prepare parses a statement with placeholders. It also returns the expected result columns, or nil if there is no result set.
+	Prepare(text string) (Statement, []Column, error)
+	// Execute runs a result of Prepare, and writes one OK packet or result set to the connection. parameters
+	// and their bytes are valid only during the call.
+	Execute(statement Statement, parameters []Parameter) error
 	// RefusePrepare replaces or follows Prepare if the statement or the connection exceeds the limit that cause names. It returns the error for the client.
 	RefusePrepare(text string, cause error) error
-	// RefuseCommand replaces Query, Prepare or Statement.Execute if the command's input has the error cause. It returns the error for the client.
+	// RefuseCommand replaces Query, Prepare or Execute if the command's input has the error cause. It returns the error for the client.
 	RefuseCommand(command RefusedCommand, cause error) error
 	// Reset restores the state that the session had after authentication, except
 	// for the default database.

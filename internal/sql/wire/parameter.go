@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 	"math"
+	"unique"
 
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
@@ -34,6 +35,13 @@ type Parameter struct {
 	Bytes []byte
 }
 
+func (statement *preparedStatement) getParameterTypes() string {
+	if statement.parameterTypes == (unique.Handle[string]{}) {
+		return ""
+	}
+	return statement.parameterTypes.Value()
+}
+
 // readParameterTypes consumes the part of an execution before the values. After an error, the next execution must have types.
 func (statement *preparedStatement) readParameterTypes(reader *payloadReader) (nullBitmap []byte, _ error) {
 	count := int(statement.parameterCount)
@@ -42,19 +50,21 @@ func (statement *preparedStatement) readParameterTypes(reader *payloadReader) (n
 	}
 	nullBitmap = reader.readBytes(uint64(count+7) / 8)
 	if hasTypes := reader.readFixed(1) != 0; hasTypes {
-		statement.parameterTypes = append(statement.parameterTypes[:0], reader.readBytes(2*uint64(count))...)
+		if types := reader.readBytes(2 * uint64(count)); string(types) != statement.getParameterTypes() {
+			statement.parameterTypes = unique.Make(string(types))
+		}
 	}
-	if reader.isMalformed || len(statement.parameterTypes) != 2*count {
-		statement.parameterTypes = nil
+	if reader.isMalformed || len(statement.getParameterTypes()) != 2*count {
+		statement.parameterTypes = unique.Handle[string]{}
 		return nil, sqlerror.NewError(sqlerror.CodeMalformedPacket, "Malformed packet: expected the types of %d parameters", count)
 	}
 	return nullBitmap, nil
 }
 
 func (statement *preparedStatement) decodeParameters(reader *payloadReader, nullBitmap []byte, parameters []Parameter) ([]Parameter, error) {
-	count := int(statement.parameterCount)
+	count, types := int(statement.parameterCount), statement.getParameterTypes()
 	for index := range count {
-		columnType, isUnsigned := ColumnType(statement.parameterTypes[2*index]), statement.parameterTypes[2*index+1]&0x80 != 0
+		columnType, isUnsigned := ColumnType(types[2*index]), types[2*index+1]&0x80 != 0
 		var parameter Parameter
 		if data, isLong := statement.longData[index]; isLong {
 			parameter = Parameter{Kind: getTextKind(columnType), Bytes: data}

@@ -18,7 +18,7 @@ type recordingSession struct {
 	record func([]Parameter)
 }
 
-func (session recordingSession) Execute(parameters []Parameter) error {
+func (session recordingSession) Execute(_ Statement, parameters []Parameter) error {
 	session.record(parameters)
 	return nil
 }

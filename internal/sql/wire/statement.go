@@ -3,8 +3,8 @@ package wire
 import (
 	"cmp"
 	"math"
+	"unique"
 
-	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
@@ -21,23 +21,16 @@ type Statement interface {
 	GetText() string
 	// ParameterCount returns the number of placeholders.
 	ParameterCount() int
-	// Columns returns the expected result columns, or nil if there is no result set.
-	Columns() []Column
-	// GetMemory returns what Execute reads first. It is prefetched while the parameters are decoded.
-	GetMemory() cpucache.Region
-	// Execute writes one OK packet or result set to the connection. parameters
-	// and their bytes are valid only during the call.
-	Execute(parameters []Parameter) error
 }
 
+// preparedStatement fills one cache line, and refers only to memory that connections share.
 type preparedStatement struct {
 	Statement
 	id             uint32
 	parameterCount uint16
 	textSize       int
-	memory         cpucache.Region
-	// parameterTypes has two bytes per parameter. Clients send it only when it changes.
-	parameterTypes []byte
+	// parameterTypes has two bytes per parameter, or is zero. Clients need to send it only when it changes.
+	parameterTypes unique.Handle[string]
 	longData       map[int][]byte
 	// longDataErr is reported by the next execution, because sending long data has no response.
 	longDataErr error
@@ -56,11 +49,11 @@ func (conn *Conn) prepareStatement(session Session, text string) error {
 	if err := CheckPreparedLimits(conn.statements.countStatements()+1, conn.preparedSize+len(text)); err != nil {
 		return session.RefusePrepare(text, err)
 	}
-	statement, err := session.Prepare(text)
+	statement, columns, err := session.Prepare(text)
 	if err != nil {
 		return err
 	}
-	columns, parameterCount := statement.Columns(), statement.ParameterCount()
+	parameterCount := statement.ParameterCount()
 	if max(parameterCount, len(columns)) > math.MaxUint16 {
 		return session.RefusePrepare(text, sqlerror.NewError(sqlerror.CodeTooManyPlaceholders, "Prepared statement has %d placeholders and %d columns; the limit of each is %d",
 			parameterCount, len(columns), math.MaxUint16))
@@ -68,7 +61,7 @@ func (conn *Conn) prepareStatement(session Session, text string) error {
 	if !conn.resizeStatementMemory(len(text)) {
 		return session.RefusePrepare(text, conn.newInputMemoryError())
 	}
-	id := conn.statements.addStatement(preparedStatement{Statement: statement, parameterCount: uint16(parameterCount), textSize: len(text), memory: statement.GetMemory()})
+	id := conn.statements.addStatement(preparedStatement{Statement: statement, parameterCount: uint16(parameterCount), textSize: len(text)})
 	conn.preparedSize += len(text)
 
 	conn.beginPacket()
@@ -114,7 +107,6 @@ func (conn *Conn) executeStatement(reader *payloadReader, refusal error) error {
 	if err != nil {
 		return conn.session.RefuseCommand(RefusedCommand{IsTruncated: true}, cmp.Or(refusal, err))
 	}
-	statement.memory.Prefetch()
 	defer conn.clearLongData(statement)
 	// A server may decline to open the cursor that the flags request; the client
 	// then reads the complete result set.
@@ -132,7 +124,7 @@ func (conn *Conn) executeStatement(reader *payloadReader, refusal error) error {
 		return conn.session.RefuseCommand(RefusedCommand{Text: statement.GetText()}, err)
 	}
 	conn.result.isBinary = true
-	return statement.Execute(conn.parameters)
+	return conn.session.Execute(statement.Statement, conn.parameters)
 }
 
 func (conn *Conn) storeLongData(reader *payloadReader) {

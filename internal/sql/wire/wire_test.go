@@ -21,7 +21,6 @@ import (
 	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
@@ -35,19 +34,16 @@ type echoSession struct {
 func (echoSession) InitDatabase(string) error { return nil }
 func (echoSession) Reset() error              { return nil }
 func (echoSession) Close()                    {}
-func (echoSession) Columns() []Column         { return nil }
 
 func (session echoSession) ParameterCount() int { return session.parameterCount }
 
-func (session echoSession) Prepare(text string) (Statement, error) {
-	return echoSession{conn: session.conn, parameterCount: strings.Count(text, "?")}, nil
+func (session echoSession) Prepare(text string) (Statement, []Column, error) {
+	return echoSession{conn: session.conn, parameterCount: strings.Count(text, "?")}, nil, nil
 }
 
 func (echoSession) RefusePrepare(_ string, cause error) error { return cause }
 
 func (echoSession) RefuseCommand(_ RefusedCommand, cause error) error { return cause }
-
-func (echoSession) GetMemory() cpucache.Region { return cpucache.Region{} }
 
 func (echoSession) GetText() string { return "" }
 
@@ -77,7 +73,7 @@ func (session echoSession) Query(text string) error {
 	return sqlerror.NewError(sqlerror.CodeInterrupted, "failed after %d rows", rowCount)
 }
 
-func (session echoSession) Execute(parameters []Parameter) error {
+func (session echoSession) Execute(_ Statement, parameters []Parameter) error {
 	conn := session.conn
 	conn.BeginResultSet(&ColumnSet{Columns: slices.Repeat([]Column{{Type: TypeBlob}}, len(parameters))}, Label{})
 	conn.BeginRow()
@@ -237,6 +233,7 @@ func FuzzCommand(f *testing.F) {
 		packet := append(appendFixed(nil, uint64(len(payload)), headerSize), payload...)
 		conn := &Conn{requestBuffers: &requestBuffers{reader: bufio.NewReader(bytes.NewReader(packet))}, maxPacketSize: 1000, login: &Login{}}
 		session := echoSession{conn: conn, parameterCount: 2}
+		conn.session = session
 		conn.statements.addStatement(preparedStatement{Statement: session, parameterCount: uint16(session.ParameterCount())})
 		if err := conn.runCommand(session); err != nil {
 			conn.writeError(err)
