@@ -92,6 +92,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [recovery-authority](recovery-authority.md) | Who may make a node abandon history, and for how long |
 | | [trust-anchors](trust-anchors.md) | Branch IDs, anchors and the trust period, which replaced that |
 | | [second-verifier](second-verifier.md) | Testing the format documents with a JavaScript verifier |
+| | [database-export](database-export.md) | Segments, the proof that there is no other table, and proofs from a backup |
 | | [console](console.md) | The console, dispute bundles and SQL on exports |
 | SQL | [sql-library](sql-library.md) | Defects and join planning of go-mysql-server, since removed |
 | | [mysql-protocol](mysql-protocol.md) | Why the protocol server is our own |
