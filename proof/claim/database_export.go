@@ -55,7 +55,7 @@ func (streams *CatalogStreams) ReadDefinitions(start, end proof.TableSummary) ([
 		if err == nil && !version.IsTombstone {
 			definitions[index], err = history.DecodeDefinition(index, &version)
 		}
-		return err
+		return wrapDecodingError(index, err)
 	}
 	err := verifyStream(bytes.NewReader(streams.CatalogRows), start, true, addVersion)
 	if err == nil && (len(streams.CatalogChanges) > 0) != (end.VersionCount > start.VersionCount) {

@@ -55,13 +55,13 @@ func (export *VerifiedExport) VerifyStream(stream io.Reader, visit func(values [
 	export.ImportedRowCount, export.PayloadCounts = 0, PayloadCounts{}
 	input := bufferStream(stream)
 	opener := streamOpener{input: input, networkID: export.networkID, hasDisclosures: export.HasDisclosures, counts: &export.PayloadCounts}
-	return verifyStream(input, export.Summary, true, func(_ proof.VersionIndex, encoded []byte) error {
+	return verifyStream(input, export.Summary, true, func(index proof.VersionIndex, encoded []byte) error {
 		version, err := proof.DecodeVersion(encoded)
 		if err != nil || version.IsTombstone {
 			return err
 		}
 		if err := export.Schema.DecodeRow(values, version.Row); err != nil {
-			return err
+			return wrapDecodingError(index, err)
 		}
 		if table.IsImportedRow(version.Row) {
 			export.ImportedRowCount++

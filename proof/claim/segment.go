@@ -147,7 +147,7 @@ func (export *VerifiedDatabaseExport) VerifySegment(segment Segment, stream io.R
 		}
 		row.Values = slices.Grow(row.Values, len(row.Schema.Columns))[:len(row.Schema.Columns)]
 		if err := row.Schema.DecodeRow(row.Values, row.Row); err != nil {
-			return err
+			return wrapDecodingError(index, err)
 		}
 		if err := opener.openRow(row.Schema, row.Values); err != nil {
 			return err

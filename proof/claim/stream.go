@@ -44,6 +44,14 @@ func verifyStream(stream io.Reader, summary proof.TableSummary, isComplete bool,
 	}
 }
 
+// wrapDecodingError makes err, unless it is nil, a failed check. A stream's versions are decoded before they are authenticated.
+func wrapDecodingError(index proof.VersionIndex, err error) error {
+	if err == nil {
+		return nil
+	}
+	return proof.NewInvalidError("version index=%d: %v", index, err)
+}
+
 // verifyStreamRange is verifyStream for a stream whose versions must be within [begin, end) and, if hasAll, all of those.
 func verifyStreamRange(stream io.Reader, summary proof.TableSummary, begin, end proof.VersionIndex, hasAll bool, visit func(index proof.VersionIndex, encoded []byte) error) error {
 	var count proof.VersionIndex
