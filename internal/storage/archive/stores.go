@@ -160,8 +160,9 @@ func (store s3Store) presignRead(ctx context.Context, name string) (*url.URL, er
 func (store s3Store) putObject(ctx context.Context, name string, content *io.SectionReader) error {
 	ctx, cancel := context.WithTimeout(ctx, minUploadTimeout+time.Duration(content.Size())*uploadTimeoutPerByte)
 	defer cancel()
-	// The signature covers Content-MD5, which the server checks.
-	options := minio.PutObjectOptions{SendContentMd5: true, DisableContentSha256: true, DisableMultipart: true}
+	// The signature covers Content-MD5, which the server checks. Without the content type, SeaweedFS compresses
+	// some chunks of 8 MiB again, and then decompresses a whole chunk for each range request.
+	options := minio.PutObjectOptions{ContentType: "application/zstd", SendContentMd5: true, DisableContentSha256: true, DisableMultipart: true}
 	_, err := store.client.Client.PutObject(ctx, store.bucket, path.Join(store.prefix, name), content, content.Size(), options)
 	return err
 }
