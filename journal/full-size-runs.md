@@ -211,3 +211,7 @@ At 3add8b5d, on VMs with much steal time again: four steps of 20 s, whose checks
 | Machines with steal time, at any rate | A p99 of 176 at 10,000 tx/s. On the VMs with the least steal time, it was 140 at 40,000, with BBR at half of the parties | Keep a slow node out of the relay and the siblings' wait from its first slow second, and for longer |
 | The busiest party's cores | 3.0 to 3.6 of 4 at 50,000 tx/s on slow VMs | [Replay](production-replay-profiles.md) and the [origin](origin-cost.md) both have flat profiles now |
 | The slowest verifier | Its lag exceeds 2 s from 40,000 tx/s on, while a quorum's stays at 0.4 s | Less work for a lagging node |
+
+## With slow nodes judged against their siblings
+
+**Question.** Do leaving a slow follower, and comparing a node's delay with its siblings', bring the p99 of `--production` within 100 at any rate? Only real steal time shows that.
