@@ -26,7 +26,8 @@ const (
 func (s *Session) eraseNotes(ctx context.Context, seed uint64) {
 	random, replicas := rand.New(rand.NewPCG(seed, 0)), s.replicas["party1"]
 	for notify.Sleep(ctx, 2*(meanThinkTime+s.workload.AddedThinkTime)+100*time.Millisecond) == nil {
-		conn, err := sqlclient.Dial(ctx, DrawElement(random, replicas).DSN, sqlclient.Options{Timeout: shortClientTimeout})
+		replica := DrawElement(random, replicas)
+		conn, err := sqlclient.Dial(ctx, replica.DSN, sqlclient.Options{Timeout: shortClientTimeout, Sockets: replica.Sockets})
 		if err != nil {
 			continue
 		}
@@ -44,6 +45,9 @@ func (s *Session) eraseNotes(ctx context.Context, seed uint64) {
 // checkErasures erases all past values. Every party node must complete that, and every replica node read exactly the current ones.
 func (s *Session) checkErasures() {
 	conn := s.Network.Dial(s.replicas["party1"][0].Name)
+	requestCount, err := conn.QueryInt("SELECT COUNT(*) FROM ledger.erasures")
+	require.NoError(s.t, err)
+	require.Positive(s.t, requestCount, "erasure requests during the faults")
 	for id := range int64(erasedRowCount) {
 		_, err := conn.Exec("REPLACE INTO erased_notes VALUES (?, 1, ?)", id, formatSealedNote(1))
 		require.NoError(s.t, err)
