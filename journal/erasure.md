@@ -34,6 +34,8 @@ The specification called a payload that its own transaction replaces "erased fro
 
 - A node with an empty disk recorded an erasure before its store had the segment, reported it as complete, and left the payload in the object that it had written before. It now waits until it knows the object's name.
 - A log node with an empty disk told the verifiers that it had no such payload, and then copied it from the leader, in three of the seven seeds of one scenario. Reports now repeat until no log node has it or can get it.
+- Once every verifier had lost its disk, none signed again: each waited for an erased payload until a quorum statement would release it. One seed of 30 with random faults found that. A node now also stops waiting for a payload that it has derived to be erased.
+  The first 40 seeds had passed because the erasing client never reached a node, so the final check now requires its requests.
 - The relay's cache of compressed batches would have served an erased payload. Found by reading.
 
 ## Costs

@@ -183,6 +183,20 @@ func TestNoPayloadIsDeletedBeforeAQuorumHasCountersigned(t *testing.T) {
 	})
 }
 
+func TestVerifiersThatHaveAllLostTheirDisksSignWithoutAnErasedPayload(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		s.createDeliveries("BY ALL ERASE BY ('party1')")
+		contents := s.readCiphertexts("party1-replica1")
+		s.executeAt("party1-replica1", "DELETE FROM deliveries", formatErasure(0))
+		s.requireErased(contents[:1], contents[1])
+		s.restartNodes(cluster.ListNames(s.Network.ListNodes(proof.RoleVerifier)), s.Network.EraseDisk)
+		s.waitForQuorumHeight("party1-verifier", s.synchronizeNodes(s.listRunningPartyNodes()).height)
+		time.Sleep(time.Minute) // Every node scrubs its payloads.
+		s.requireErased(contents[:1], contents[1])
+		s.requireNoAlarms()
+	})
+}
+
 func TestFalseReportsAndTombstonesDeleteNothing(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		const replica, liar = "party1-replica1", "party3-verifier"

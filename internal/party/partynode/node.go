@@ -168,7 +168,8 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 		return integrity.MaintainLedger(ctx, partyNode.runtime, partyNode.Ledger, partyNode.getMaxSealedBatchHeight, partyNode.IsReplayLagging)
 	})
 	group.Go(func() error {
-		return partyNode.Payloads.RunOnPartyNode(ctx, isLedgerCurrent, partyNode.getQuorumStatement)
+		isStateCurrent := func() bool { return partyNode.Subscriber.IsFresh(partyNode.State.Height()) }
+		return partyNode.Payloads.RunOnPartyNode(ctx, isStateCurrent, partyNode.getQuorumStatement)
 	})
 	if partyNode.joinInventory == nil { // The base runs have the hashes of the sealed batches.
 		group.Go(func() error { return partyNode.Hashes.Run(ctx) })

@@ -140,8 +140,20 @@ func (keeper *Keeper) checkResultRoot(statement *proof.QuorumStatement) error {
 
 // knowsAllErasures reports whether the node has deleted all that any other node can have erased before the call.
 func (keeper *Keeper) knowsAllErasures(ctx context.Context) bool {
+	if !keeper.deriveCurrentErasures(ctx) {
+		return false
+	}
 	height := keeper.findCountersignedHeight(ctx)
 	return height > 0 && keeper.GetErasureHeight() >= height
+}
+
+// deriveCurrentErasures reports whether Erasures knows the effect of every request that the log has ordered until shortly before the call.
+func (keeper *Keeper) deriveCurrentErasures(ctx context.Context) bool {
+	if keeper.isFresh == nil || !keeper.isFresh() {
+		return false
+	}
+	_, err := keeper.Erasures.Derive(ctx)
+	return err == nil
 }
 
 // checkTombstones makes the slots of records agree with the recorded erasures. It deletes a content that a lagging sibling has written
@@ -166,7 +178,7 @@ func (keeper *Keeper) checkTombstones(ctx context.Context, span payload.Span, re
 	}
 	if len(unconfirmed) > 0 && keeper.knowsAllErasures(ctx) {
 		for _, slot := range unconfirmed {
-			if _, isErased := keeper.FindErasure(slot.Reference); !isErased {
+			if _, isErased := keeper.Erasures.FindErasure(slot.Reference); !isErased {
 				slot.State = payload.StateDamaged
 			}
 		}

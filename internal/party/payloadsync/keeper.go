@@ -104,8 +104,8 @@ func (keeper *Keeper) Close() error {
 	return keeper.Store.Close()
 }
 
-// RunOnPartyNode maintains the store until ctx ends or it fails. isFresh reports whether the log's heartbeats confirm the ledger.
-// getStatement returns the newest quorum statement about that ledger, or nil.
+// RunOnPartyNode maintains the store until ctx ends or it fails. isFresh reports whether the log's heartbeats confirm the state.
+// getStatement returns the newest quorum statement about the ledger, or nil.
 func (keeper *Keeper) RunOnPartyNode(ctx context.Context, isFresh func() bool, getStatement func() *proof.QuorumStatement) error {
 	keeper.isFresh, keeper.getStatement = isFresh, getStatement
 	if keeper.runtime.Self.Role == proof.RoleVerifier {

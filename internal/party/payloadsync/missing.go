@@ -92,15 +92,18 @@ func (keeper *Keeper) fetchUpTo(ctx context.Context, lastHeight, overdueHeight p
 	}
 }
 
-// adoptTombstones ends the wait for the payloads that a peer calls erased, if they would otherwise become lost. The node may not have
-// replayed the request yet, so only the scrub checks the claim. The other such payloads of result become missing again.
+// adoptTombstones ends the wait for the payloads that no peer has sent, and that the node has derived to be erased. It does not wait
+// for a quorum statement, which no verifier may have after a loss of their disks. It also believes a peer's tombstone for a payload
+// that would otherwise become lost, which the scrub checks later. The other tombstones of result become missing again.
 func (keeper *Keeper) adoptTombstones(ctx context.Context, missing []payload.Missing, result *fetchResult) error {
 	var tombstones []payload.Payload
 	findReleasedHeight := sync.OnceValue(func() proof.Height { return keeper.findReleasedHeight(ctx) })
 	for index := range result.payloads {
-		if slot := &result.payloads[index]; slot.State != payload.StateErased {
+		slot := &result.payloads[index]
+		if _, isDerived := keeper.Erasures.FindErasure(slot.Reference); slot.State == payload.StatePresent {
 			continue
-		} else if result.isConclusive && missing[index].Height <= findReleasedHeight() {
+		} else if result.isConclusive && (isDerived || slot.State == payload.StateErased && missing[index].Height <= findReleasedHeight()) {
+			slot.State = payload.StateErased
 			tombstones = append(tombstones, *slot)
 		} else {
 			slot.State = payload.StateMissing
@@ -132,7 +135,7 @@ func (keeper *Keeper) findCountersignedHeight(ctx context.Context) proof.Height 
 func (keeper *Keeper) handleOverdue(ctx context.Context, overdue []payload.Missing, isConclusive bool) error {
 	var lost []payload.Payload
 	for releasedHeight := keeper.findReleasedHeight(ctx); len(overdue) > 0 && overdue[0].Height <= releasedHeight; overdue = overdue[1:] {
-		if _, isErased := keeper.FindErasure(overdue[0].Reference); !isErased {
+		if _, isErased := keeper.Erasures.FindErasure(overdue[0].Reference); !isErased {
 			lost = append(lost, payload.Payload{Reference: overdue[0].Reference, State: payload.StateLost})
 		}
 	}
@@ -142,7 +145,9 @@ func (keeper *Keeper) handleOverdue(ctx context.Context, overdue []payload.Missi
 		}
 	}
 	// A node that is cut off from the verifiers cannot know that no quorum has signed, and one without heartbeats that the log runs.
-	if len(overdue) == 0 || keeper.state == nil || !isConclusive || !keeper.isFresh() || ctx.Err() != nil {
+	if len(overdue) == 0 || !isConclusive || !keeper.deriveCurrentErasures(ctx) || ctx.Err() != nil {
+		return nil
+	} else if _, isErased := keeper.Erasures.FindErasure(overdue[0].Reference); isErased {
 		return nil
 	}
 	return keeper.runtime.Alarms.Raise(alarmstore.Alarm{Kind: alarmstore.KindWithheld, Subject: "payloads", Height: overdue[0].Height, Message: fmt.Sprintf(
