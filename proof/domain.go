@@ -61,9 +61,13 @@ func (standardSignatureVerifier) VerifySignature(key PublicKey, message []byte, 
 
 func (membership *Membership) verifyMessage(signerName string, key PublicKey, message []byte, signature Signature) error {
 	if !membership.signatureVerifier.VerifySignature(key, message, signature) {
-		return NewInvalidError("signature does not match key=%s of %q", key, signerName)
+		return newSignatureError(signerName, key)
 	}
 	return nil
+}
+
+func newSignatureError(signerName string, key PublicKey) error {
+	return NewInvalidError("signature does not match key=%s of %q", key, signerName)
 }
 
 // NodeSignature is a signature with the ID of the node that made it.

@@ -25,19 +25,25 @@ func VerifySubmissions(buffer []SignatureCheck, membership *Membership, submissi
 		node, _ := membership.findSubmitter(summary.Node)
 		checks[index] = SignatureCheck{Key: node.PublicKey, Message: summary.appendMessage(checks[index].Message[:0], membership), Signature: summary.Signature}
 	}
-	groupVerifier, hasGroups := membership.signatureVerifier.(GroupVerifier)
-	if hasGroups {
-		groupVerifier.VerifySignatures(checks)
-	}
+	membership.verifyChecks(checks)
 	for index := range checks {
-		check := &checks[index]
 		if _, isFound := membership.findSubmitter(submissions[index].Node); !isFound {
-			check.IsValid = false
-		} else if !hasGroups {
-			check.IsValid = membership.signatureVerifier.VerifySignature(check.Key, check.Message, check.Signature)
+			checks[index].IsValid = false
 		}
 	}
 	return checks
+}
+
+// verifyChecks sets the IsValid of each check.
+func (membership *Membership) verifyChecks(checks []SignatureCheck) {
+	if groupVerifier, hasGroups := membership.signatureVerifier.(GroupVerifier); hasGroups {
+		groupVerifier.VerifySignatures(checks)
+		return
+	}
+	for index := range checks {
+		check := &checks[index]
+		check.IsValid = membership.signatureVerifier.VerifySignature(check.Key, check.Message, check.Signature)
+	}
 }
 
 func (membership *Membership) findSubmitter(id NodeID) (node Node, isFound bool) {

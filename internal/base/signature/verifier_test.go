@@ -218,15 +218,17 @@ func BenchmarkVerify(b *testing.B) {
 			verifier.VerifySignature(keys[i], messages[i], signatures[i])
 		}
 	})
-	b.Run(fmt.Sprint("group of ", GroupLength), func(b *testing.B) {
-		checks := make([]proof.SignatureCheck, sampleCount)
-		for i := range checks {
-			checks[i] = proof.SignatureCheck{Key: keys[i], Message: messages[i], Signature: signatures[i]}
-		}
-		for i := 0; b.Loop(); i = (i + GroupLength) % sampleCount {
-			verifier.VerifySignatures(checks[i : i+GroupLength])
-		}
-	})
+	checks := make([]proof.SignatureCheck, sampleCount)
+	for i := range checks {
+		checks[i] = proof.SignatureCheck{Key: keys[i], Message: messages[i], Signature: signatures[i]}
+	}
+	for _, length := range []int{2, 3, GroupLength} {
+		b.Run(fmt.Sprint("group of ", length), func(b *testing.B) {
+			for i := 0; b.Loop(); i = (i + length) % sampleCount {
+				verifier.VerifySignatures(checks[i : i+length])
+			}
+		})
+	}
 	b.Run("build table", func(b *testing.B) {
 		for b.Loop() {
 			newKeyTable(keys[0])
