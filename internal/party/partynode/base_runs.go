@@ -107,24 +107,30 @@ func (partyNode *Node) adoptBaseRuns(ctx context.Context) error {
 // mergeBaseRuns runs each due merge beside the others, so that the largest delays no later one.
 func (partyNode *Node) mergeBaseRuns(ctx context.Context) error {
 	const maxMergeCount = 4
-	runs, results := partyNode.State.BaseRuns(), map[uint64]chan error{}
+	type mergeResult struct {
+		base uint64
+		err  error
+	}
+	runs, isRunning, results := partyNode.State.BaseRuns(), map[uint64]bool{}, make(chan mergeResult, maxMergeCount)
 	var merges sync.WaitGroup
 	defer merges.Wait()
-	return partyNode.RepeatBaseRunStep(ctx, "merge base runs", func(ctx context.Context) (_ bool, err error) {
-		for base, result := range results {
-			if len(result) > 0 {
-				err = errors.Join(err, <-result)
-				delete(results, base)
-			}
-		}
+	return partyNode.RepeatBaseRunStep(ctx, "merge base runs", func(ctx context.Context) (hasMoreWork bool, _ error) {
 		for _, base := range runs.ListDueMerges() {
-			if results[base] == nil && len(results) < maxMergeCount && err == nil {
-				result := make(chan error, 1)
-				results[base] = result
-				merges.Go(func() { result <- runs.Merge(ctx, base) })
+			if !isRunning[base] && len(isRunning) < maxMergeCount {
+				isRunning[base] = true
+				merges.Go(func() { results <- mergeResult{base, runs.Merge(ctx, base)} })
 			}
 		}
-		return false, err
+		if len(isRunning) == 0 {
+			return false, nil
+		}
+		select {
+		case result := <-results: // It may be an input of another merge.
+			delete(isRunning, result.base)
+			return true, result.err
+		case <-time.After(BaseRunPollInterval):
+			return true, nil
+		}
 	})
 }
 

@@ -56,27 +56,46 @@ func (runs *BaseRuns) newPacer() *pacing.Pacer {
 	}}
 }
 
-// BuildNext builds the run of the base after the active ones from the local runs, which it then replaces. It returns false
-// if that base's boundary is not durable yet. Calls must not overlap.
-func (runs *BaseRuns) BuildNext(ctx context.Context, listTransactions TransactionSource) (isBuilt bool, _ error) {
-	store, active := runs.store, runs.ListActive()
-	boundary, isFound, err := catalog.ReadBoundary(store.Snapshot().GetData, keyrun.CountBases(active))
+// BuildNext builds the runs of the next bases after the active ones from the local runs, which they then replace. It returns false
+// if no such boundary is durable yet. Calls must not overlap.
+func (runs *BaseRuns) BuildNext(ctx context.Context, listTransactions TransactionSource) (isBuilt bool, err error) {
+	// A switch costs more than a small run, and more still while many bases wait.
+	const maxBytesPerSwitch, maxRunsPerSwitch = 8 << 20, 32
+	var built []*baserun.Run
+	for previous, byteCount := runs.ListActive(), uint64(0); byteCount < maxBytesPerSwitch && len(built) < maxRunsPerSwitch; {
+		var run *baserun.Run
+		if run, err = runs.buildRun(ctx, previous, listTransactions); run == nil || err != nil {
+			break
+		}
+		built, previous, byteCount = append(built, run), append(previous, run.BaseRun), byteCount+run.ByteCount
+	}
+	if len(built) > 0 {
+		err = cmp.Or(runs.install(ctx, built...), err)
+	}
+	return len(built) > 0 && err == nil, err
+}
+
+// buildRun returns nil if the boundary of the base after previous is not durable yet.
+func (runs *BaseRuns) buildRun(ctx context.Context, previous []keyrun.BaseRun, listTransactions TransactionSource) (*baserun.Run, error) {
+	store := runs.store
+	boundary, isFound, err := catalog.ReadBoundary(store.Snapshot().GetData, keyrun.CountBases(previous))
 	if !isFound || boundary.Height > store.SyncedHeight() {
-		return false, err
+		return nil, err
 	} else if store.boundaries.role != BuildsBaseRuns || store.boundaries.firstSeparateBase > 0 {
-		return false, runs.failIfCorrupt(fmt.Errorf("%w: the state was not kept by a verifier, so it cannot build base runs", ErrCorrupt))
+		return nil, runs.failIfCorrupt(fmt.Errorf("%w: the state was not kept by a verifier, so it cannot build base runs", ErrCorrupt))
 	}
 	builder := baseBuilder{}
-	if len(active) > 0 {
-		builder.afterHeight = active[len(active)-1].LastHeight
+	if len(previous) > 0 {
+		builder.afterHeight = previous[len(previous)-1].LastHeight
 	}
 	if err := builder.loadSchemas(store, boundary.Height); err != nil {
-		return false, err
+		return nil, err
 	}
 	if builder.content, err = store.lsm.OpenBase(boundary.Number); err != nil {
-		return false, err
+		return nil, err
 	}
-	run, err := runs.storage.Write(ctx, keyrun.Span{FirstBase: boundary.Number, LastBase: boundary.Number}, boundary.Height, runs.newPacer(), func(writer *baserun.Writer) error {
+	defer builder.content.Close()
+	return runs.storage.Write(ctx, keyrun.Span{FirstBase: boundary.Number, LastBase: boundary.Number}, boundary.Height, runs.newPacer(), func(writer *baserun.Writer) error {
 		if err := writeTransactions(writer, func(visit func(uint64, proof.Position) bool) error {
 			return listTransactions(ctx, builder.afterHeight, boundary.Height, visit)
 		}); err != nil {
@@ -84,10 +103,6 @@ func (runs *BaseRuns) BuildNext(ctx context.Context, listTransactions Transactio
 		}
 		return runs.failIfCorrupt(builder.writeSections(writer))
 	})
-	if builder.content.Close(); err == nil {
-		err = runs.install(ctx, run)
-	}
-	return err == nil, err
 }
 
 // writeTransactions passes the keys in groups, because each switch between the two coroutines costs more than a key.
