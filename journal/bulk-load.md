@@ -1,6 +1,29 @@
 # Bulk loads
 
-A load of the trade schema with constraints reached about 150,000 rows per second, so 2 billion rows would take four hours. The target is 500,000 on 8 cores per node.
+A load of the trade schema with constraints reached about 150,000 rows per second, so 2 billion rows would take four hours. The target is 500,000 on 8 cores per node, with a limited disk and an S3 store.
+
+A row has about 250 bytes and 3.75 index entries, and 44% have a random primary key. Unless stated, figures are from profiles of 10 s on a 32-core Xeon VM at a load average of 20 to 80, where one binary varies by 20%.
+*The cluster* is 8-core VMs with up to 25% of steal time, and SeaweedFS 2 ms away.
+
+## Roofline
+
+The execute stage is serial and takes 1.3 to 1.8 µs per row, which allows 550,000 to 750,000 rows per second. It is flat: no function has a tenth of it, and most of it is CPU cache misses. On the cluster it takes 2.8 µs.
+A verifier also decodes, commits, hashes every byte four times, compresses it twice and sorts every entry twice. We estimate that at 10 µs per row, or 800,000 rows per second on 8 cores.
+
+## What bounded the rate, in the order in which it appeared
+
+| Bound | How it showed | Change | Its own gain |
+|---|---|---|---|
+| The origin's pacing counted the load itself as traffic to protect | A quarter of the cores idle | Only small transactions cause pauses | 135,000 to 200,000 rows per second, with all nodes on 8 cores |
+| The origin opened a scan and filled a B-tree for each unique key after the first | 2 of its 8 µs per row | A set of the inserted keys' hashes | About 1.3 µs |
+| The key index sorted by comparisons, on the countersigner's goroutine | 0.45 µs | The radix sort of `sortedrun`, which also removed a sorter | 0.3 µs |
+| Leaves of objects were hashed one by one | 1 µs | Sixteen at a time | A merge takes 183 ns per random entry instead of 227 |
+| Zstandard | 28% of a verifier on the cluster | [Below](#compression) | 12.7 s of a profile became 3.6, at 170,000 and 190,000 rows per second |
+| A window of 4 MiB per party is 18,000 rows | Commits waited 125 ms for admission | A party that is alone may have what drains in 250 ms | Not measured by itself |
+| Nearly every batch waits for one read of the archive, so replay counted as always busy | By reading the regulator: a throttle then shrinks at each sample | Overlapping reads count as delay only | Not measured by itself |
+| One slow read extended the pipeline by one batch | Execution waited for 28% of the time | Read ahead fully while any batch waits | None on the cluster: the reads took up to 430 ms, which exceeded the backlog |
+| Ten filters per random key, and their false positives | 11% of a verifier, and those reads | [Below](#the-covering-filter) | The lookups left the profile |
+| Maps of the uncommitted unique keys | 16% of the execute stage on the cluster | A flat set | Not measured by itself |
 
 ## Compression
 
@@ -19,3 +42,43 @@ Zstandard took 4 of a verifier's 15 µs per row. These are one core's figures fo
 S2 would have been a second format, and `zstd -d` would no longer restore a sealed file. `fastzstd` keeps the format for 250 lines. Its frames of versions also decode five times as fast.
 They are a third larger forever, so a node writes them only while it compresses more than 64 MiB/s, or while its replay is behind.
 The rate alone was a wrong guess: a slow verifier stayed below it because of the slow encoder.
+
+## The covering filter
+
+`BenchmarkExcludesKey` rules a key out of ten runs with 100 million keys. Each run costs a binary search, a page record and a filter block in a file mapping with small pages.
+
+| Variant | ns per key, in two rounds in which the variants ran at once |
+|---|--:|
+| One run after another | 3,019; 2,773 |
+| All searches in lockstep and without branches | 2,360; 2,780 |
+| The same, with the filters copied to huge pages | 2,201 in the second round |
+
+We expected far more from the lockstep, and the cluster showed no gain either. Huge pages would have pinned 2.5 GB. Neither removes the false positives, which are 0.1% of the keys and so reach most batches of a load.
+
+A node without an archive has none of these costs, because one filter has all keys. That filter's budget, a quarter of the cache, was nearly unused once the keys moved to base runs. The covering filter uses it again.
+It is not stored: rewriting a gigabyte in a sync point would stall replay for longer than a rebuild in the background costs.
+
+## At 2 billion rows
+
+| Structure | Was | Is |
+|---|---|---|
+| Filters of a unique key that ascends at many points | All were loaded, about 5 GB, although new keys fall into few ranges | Only the packs in use pass to a merged run |
+| Filters during a switch | Those of the inputs and of the result | The same, but only for random keys: 0.9 GB more at the merge of base 285, which is the largest below 3.9 billion rows |
+| That merge | 4 billion entries, and a restart began it again | It saves a checkpoint after every 512 MiB |
+| Replaced runs | Twice the current ones after a load, and more each day, for the trust period | As much as the current ones |
+| A catch-up over 666 small bases | 14.5 s, because the builder fell behind replay and each waiting base slowed lookups and manifests | 5.8 and 6.4 s: one switch takes up to 32 runs, and merges start without polling |
+
+We did not parallelize a merge. The schedule lets later merges run beside the largest, and we estimate all of them together at 1.2 µs per row.
+
+## The steady state
+
+At 15,000 tx/s a verifier took 58 µs per transaction on 8 million cold rows, and 37 on 100,000 rows without a limit: 1.6 times, against a target of 1.25. Of the difference, compression has 10.6 µs, base runs 2.7,
+witnesses 2.4, lookups in base runs 2.2, the measurement of the directory 1.3 and uploads 1.2. The run began while the load's batches were still being sealed, and had no covering filter.
+
+The fast encoder would save 7 µs, which is a third of a core at 50,000 tx/s, and add about 20 TB a month. So the target stays missed. The control compresses nothing.
+
+## Not done
+
+- `hashindex` keeps its own sorter. Its files are those of released data directories, so `sortedrun` would add a migration.
+- Sealed segments still pass through the local disk. Uploading them directly would save a sixth of a verifier's writes, but put the store's latency into the sealing loop.
+- Uploads compute MD5, about 0.7 µs per row. Not every store checks the cheaper checksums.
