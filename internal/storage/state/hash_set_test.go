@@ -13,7 +13,7 @@ func TestHashSetAgreesWithAMap(t *testing.T) {
 	for _, count := range []int{0, 5000, 3, 100, 100} {
 		expected := map[uint64]bool{}
 		for range count {
-			hash := 2 * random.Uint64N(10_000)
+			hash := 2*random.Uint64N(10_000) + random.Uint64N(3)<<61
 			require.Equal(t, expected[hash], set.hasHash(hash))
 			set.addHash(hash)
 			expected[hash] = true
