@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/bench/tpcc"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -37,7 +39,7 @@ type client struct {
 	warehouse int64
 
 	conn *sqlclient.Conn
-	// throttle is shared by the party's clients. dropsRefusals ends an operation at error 1637.
+	// throttle is shared by the party's clients. dropsRefusals ends an operation at error 1637 or an outage of the archive.
 	throttle         *sqlclient.Throttle
 	dropsRefusals    bool
 	isInTransaction  bool
@@ -178,7 +180,7 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 		case class == sqlclient.Conflict:
 			result.abortCount++
 			c.rollBack()
-		case class == sqlclient.Overloaded && c.dropsRefusals:
+		case c.dropsRefusals && (class == sqlclient.Overloaded || isArchiveOutage(err)):
 			result.isRefused = true
 			c.rollBack()
 			if w.sourcePool != nil { // Otherwise refusals would empty the pools, and shift the mix to the first stages.
@@ -201,6 +203,11 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 }
 
 // beginTransaction lets the next statement start the transaction and carry its key, as the Go client does.
+// isArchiveOutage reports whether retrying err would occupy the client, while its node still serves other rows. The error number is that of a stale node.
+func isArchiveOutage(err error) bool {
+	return sqlclient.ClassifyError(err) == sqlclient.Unavailable && strings.Contains(err.Error(), archive.ErrUnavailable.Error())
+}
+
 func (c *client) beginTransaction() error {
 	err := c.conn.SetHints(sqlclient.Hints{Key: c.idempotencyKey, StartsTransaction: true})
 	c.isInTransaction = err == nil

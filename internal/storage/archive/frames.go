@@ -159,6 +159,11 @@ func (archive *Archive) GetCachedFrame(name ObjectName, frame int) (content []by
 	return archive.frames.get(frameKey{name, frame})
 }
 
+// AddCachedFrame takes verified, immutable content from another source.
+func (archive *Archive) AddCachedFrame(name ObjectName, frame int, content []byte) {
+	archive.frames.put(frameKey{name, frame}, content)
+}
+
 // ForgetFrame removes a frame from the cache.
 func (archive *Archive) ForgetFrame(name ObjectName, frame int) {
 	archive.frames.remove(frameKey{name, frame})

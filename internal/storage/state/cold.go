@@ -8,6 +8,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/internal/storage/state/baserun"
 	"github.com/vinterhall/vinterdb/internal/storage/state/coldlog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/lsm"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
@@ -210,6 +211,9 @@ func (store *Store) WaitForArchive(err error) (canRetry bool) {
 	case <-store.closing:
 		return false
 	default:
+	}
+	if page, isPage := errors.AsType[*baserun.UnavailablePageError](err); isPage && page.FetchPage() {
+		return true
 	}
 	unavailable, isRecord := errors.AsType[*UnavailableError](err)
 	if fetch := store.substituteSource.Load(); isRecord && fetch != nil && (*fetch)(unavailable.SealedRecord) {

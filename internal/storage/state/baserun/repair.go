@@ -18,9 +18,11 @@ import (
 
 const (
 	// A damaged remote object counts as an outage for maxRepairTime, because the alternative is to rebuild the state.
-	maxRepairTime       = 10 * time.Minute
-	minRepairInterval   = time.Second
-	responseBufferBytes = 256 << 10
+	maxRepairTime     = 10 * time.Minute
+	minRepairInterval = time.Second
+	// During an outage, readers that can fail get this many pages from peers.
+	peerReadsPerSecond, peerReadBurst = 100, 1000
+	responseBufferBytes               = 256 << 10
 )
 
 // ErrNoPeers is the result of a FetchFunc in a network without another party's verifier.
@@ -80,11 +82,33 @@ func (storage *Storage) readFrame(object *storedObject, frame int) (content []by
 		content, err = storage.Archive.ReadFrame(&object.Object, frame)
 		return err
 	})
-	if errors.Is(err, archive.ErrUnavailable) && storage.fetchFrames(object, frame, frame+1, func(fetched []byte) { content = fetched }) == nil {
-		return content, nil
+	if !errors.Is(err, archive.ErrUnavailable) {
+		return content, err
 	}
-	return content, err
+	fetchPage := func() bool {
+		return storage.fetchFrames(object, frame, frame+1, func(fetched []byte) {
+			content = fetched
+			storage.Archive.AddCachedFrame(object.Name, frame, fetched)
+		}) == nil
+	}
+	if !storage.peerReads.Allow() {
+		return nil, &UnavailablePageError{err, fetchPage}
+	} else if !fetchPage() {
+		return nil, err
+	}
+	return content, nil
 }
+
+// UnavailablePageError is an outage of the archive for which no peer was asked, because the node's statements would overload it.
+type UnavailablePageError struct {
+	Cause error
+	// FetchPage asks the peers regardless, and reports whether the page is now cached.
+	FetchPage func() bool
+}
+
+func (err *UnavailablePageError) Error() string { return err.Cause.Error() }
+
+func (err *UnavailablePageError) Unwrap() error { return err.Cause }
 
 // readWithRepair calls read again if that has found damage, and peers have supplied the object. Until they can, it reports an outage.
 func (storage *Storage) readWithRepair(object *storedObject, read func() error) error {

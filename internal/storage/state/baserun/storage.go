@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/notify"
@@ -67,6 +68,7 @@ type Storage struct {
 	endLifetime context.CancelFunc
 	startMutex  sync.Mutex
 	loadSlots   chan struct{}
+	peerReads   *rate.Limiter
 	switchCount atomic.Uint64
 	// objectsPerCheckpoint counts the objects of leaves. Only tests change it.
 	objectsPerCheckpoint int
@@ -78,7 +80,7 @@ func NewStorage(options Options) *Storage {
 	if options.OnDamage == nil {
 		options.OnDamage = func(error) {}
 	}
-	storage := &Storage{Options: options, loadSlots: make(chan struct{}, maxFilterLoads), objectsPerCheckpoint: objectsPerCheckpoint}
+	storage := &Storage{Options: options, loadSlots: make(chan struct{}, maxFilterLoads), peerReads: rate.NewLimiter(peerReadsPerSecond, peerReadBurst), objectsPerCheckpoint: objectsPerCheckpoint}
 	storage.lifetime, storage.endLifetime = context.WithCancel(context.Background())
 	return storage
 }
