@@ -106,3 +106,23 @@ so the client now says so with a connection attribute, or reads `LEDGER_IS_SLOW(
 | The node had recovered | 147 | 5.1 s, or 9.2 s while moving clients | 73 | 74 s, or 10.6 s to move clients |
 
 So the node's own threshold has enough hysteresis, but a sibling's health had none. A withdrawal now outlasts it by 10 periods. That is not measured at full size.
+
+[Slow machines](slow-machines.md) has the design that replaced these thresholds.
+
+## A client that follows the accepted rate
+
+The client refused each attempt with a probability that remembered the burst. So after it, only half of a load at half the capacity was sent for two seconds. It now limits the rate instead.
+
+One node on one core of a shared VM, 5,000 connections, three times the capacity, one or two runs each. Each row adds to the previous ones.
+
+| Change | Committed | p99 | Committed in the second second after the burst |
+|---|--:|--:|--:|
+| None | 67%; 74% | 285; 242 | 47%; 49% |
+| A rate limit of 1.1 times the accepted rate | 86%; 85% | 385; 383 | All |
+| The node stays overloaded for 1 s after a refusal, instead of 200 ms | 91% | 209 | All |
+| Open transactions get a head start of 150 ms in a long queue | 106% | 164 | All |
+
+The rate limit alone made the p99 worse: in its pauses the node left the overloaded state, and the queue had to reach 150 again. A whole second would shed the backlog of a stall soon after a burst, so it became 500 ms.
+The shares exceed 100% because three quarters of the reads that follow the commits are refused too.
+
+For a client that does not throttle, a refusal cost 16 µs, of which 11 were its read, write and poll in the kernel. With transactions of 92 µs, even a refusal without any other work would leave 73%.
