@@ -17,6 +17,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [signed-heartbeats](signed-heartbeats.md) | Dating a heartbeat without trusting its source |
 | | [format-versions](format-versions.md) | Running two format versions, and activating one safely |
 | | [format-4](format-4.md) | Choices in the specification of format version 4 |
+| | [slow-machines](slow-machines.md) | Keeping machines with steal time off the commit path |
 | | [full-size-runs](full-size-runs.md) | Where the time goes on 166 machines |
 | | [small-batches](small-batches.md) | What a party node spends regardless of the transaction rate |
 | | [origin-cost](origin-cost.md) | A transaction's CPU time at its origin: coroutines, timed polls and the cost of a refusal |
