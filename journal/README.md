@@ -57,6 +57,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | Replay | [replay-cost](replay-cost.md) | CPU per transaction |
 | | [replay-on-real-nodes](replay-on-real-nodes.md) | Why a node needs twice the CPU time of `replaybench`, hashing in lanes, and what gained nothing |
 | | [production-replay-profiles](production-replay-profiles.md) | What real profiles of `--production` show, hashing in pairs, and why a lagging verifier cost more |
+| | [process-budget](process-budget.md) | A whole node's CPU time, bounds for ten ideas, and what a collection scans |
 | | [early-execution](early-execution.md) | Executing a batch before its checkpoint, and undoing it |
 | | [replay-pipeline](replay-pipeline.md) | Overlapping the stages of replay, pacing compactions, and bulk writes |
 | | [conflict-window](conflict-window.md) | Finding conflicting writes |
