@@ -31,10 +31,10 @@ const (
 	documentCount, documentBytes, documentsPerInsert = 64_000, 1100, 200
 )
 
-// startLimitedNetwork gives party1's nodes the limit and archiveURL. party2 keeps everything on its disks.
-func startLimitedNetwork(t *testing.T, archiveURL string) *network {
+// startLimitedNetwork gives party1's nodes the limit and archiveURL. The other parties keep everything on their disks.
+func startLimitedNetwork(t *testing.T, archiveURL string, partyCount int) *network {
 	n := &network{t: t, Cluster: clustertest.Start(t, cluster.Options{
-		Topology: cluster.Topology{PartyCount: 2, ReplicaCount: 2, LogNodeCount: 1}, ArchiveURL: archiveURL, MaxLocalMiB: limitMiB,
+		Topology: cluster.Topology{PartyCount: partyCount, ReplicaCount: 2, LogNodeCount: 1}, ArchiveURL: archiveURL, MaxLocalMiB: limitMiB,
 		EditGenesis: func(genesis *proof.Genesis) { genesis.Limits.ConflictWindowWrites = 4000 },
 		EditConfig: func(name string, config *nodeconfig.Config) {
 			if !strings.HasPrefix(name, "party1") {
@@ -151,7 +151,7 @@ func (n *network) auditDocuments(arguments ...string) {
 func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 	t.Parallel()
 	server := archivetest.StartSeaweedFS(t)
-	n := startLimitedNetwork(t, server.URL)
+	n := startLimitedNetwork(t, server.URL, 2)
 	n.loadDocuments(0, documentCount/4)
 	earlyHeight := n.queryText(n.OpenDB(prunedNode), "SELECT LEDGER_HEIGHT()")
 	n.waitForBaseRuns(10, prunedNode) // A join needs them before its conflict window.
@@ -224,7 +224,7 @@ func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 func TestNodeRefusesWritesAtItsLimitAndOtherNodesMigrate(t *testing.T) {
 	t.Parallel()
 	server := archivetest.StartSeaweedFS(t)
-	n := startLimitedNetwork(t, server.URL)
+	n := startLimitedNetwork(t, server.URL, 2)
 	server.IsDown.Store(true)
 	db, nextID := n.OpenDB(prunedNode), 0
 	// A refusal is temporary while pruning still frees space, so the load continues until a small write is refused too.
@@ -262,4 +262,24 @@ func TestNodeRefusesWritesAtItsLimitAndOtherNodesMigrate(t *testing.T) {
 	clustertest.WaitUntil(t, func() error { return n.checkLimits(migrated...) })
 	n.requireEqualDocuments(prunedSibling, "20")
 	n.requireEqualDocuments("party2-replica2", "20")
+}
+
+func TestReplicaNodePassesABacklogAboveItsLimitWhileItsVerifierIsDown(t *testing.T) {
+	t.Parallel()
+	n := startLimitedNetwork(t, archivetest.StartS3Server(t).URL, 3)
+	n.waitForQuorum(ownVerifier, completeNode)
+	n.StopNodes(prunedNode, prunedSibling, ownVerifier)
+	complete := n.OpenDB(completeNode)
+	for firstID := 0; firstID < documentCount; firstID += documentsPerInsert {
+		n.executeWhenAccepted(complete, formatDocumentInsert(firstID))
+	}
+	height := n.queryText(complete, "SELECT LEDGER_HEIGHT()")
+
+	n.StartNodes(prunedNode)
+	db := n.OpenDB(prunedNode)
+	require.Equal(t, "1", n.queryText(db, "SELECT WAIT_FOR_HEIGHT("+height+", 60)"))
+	n.executeWhenAccepted(db, "INSERT INTO documents VALUES (1000000, 0, '')")
+	const query = "SELECT CONCAT(COUNT(*), ' ', SUM(amount)) FROM documents WHERE id < 1000000"
+	require.Equal(t, n.queryText(complete, query), n.queryText(db, query))
+	require.NoError(t, n.checkLimits(prunedNode))
 }

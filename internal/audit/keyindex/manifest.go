@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
@@ -175,6 +177,15 @@ func (storage *storage) loadManifest() (manifest, error) {
 		run.file = file
 	}
 	return loaded, nil
+}
+
+// DiscardFrom removes the closed index in directory, unless it ends below height.
+func DiscardFrom(fileSystem vfs.FS, directory string, height proof.Height) error {
+	encoded, err := manifestFormat.ReadFile(fileSystem, (&storage{Options: Options{FS: fileSystem, Directory: directory}}).getManifestPath())
+	if reader := canon.NewReader(encoded); err == nil && proof.Height(reader.ReadUvarint()) < height {
+		return nil
+	}
+	return durable.RemoveDirectory(fileSystem, directory)
 }
 
 // removeOrphans deletes the run files that current does not name.

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"path"
 	"slices"
 	"sync"
@@ -21,7 +20,6 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
-	"github.com/vinterhall/vinterdb/proof/merkle"
 )
 
 // A verifier without an inventory of its own asks another party's, and verifies the answer against a quorum statement. For what no
@@ -97,12 +95,11 @@ func (partyNode *Node) writeOfferedInventory(ctx context.Context, output io.Writ
 		return err
 	}
 	point, pointErr := partyNode.Ledger.EncodeJoinPoint(&offer.Statement)
-	logCover, logErr := merkle.AppendCover(nil, partyNode.Ledger.Tree(), uint64(sealedHeight), uint64(height))
-	resultCover, resultErr := merkle.AppendCover(nil, partyNode.State.ResultTree(), uint64(boundary), uint64(height))
-	if err := errors.Join(pointErr, logErr, resultErr, offer.ExportRole(addFile.InDirectory(roleDirectoryName))); err != nil {
+	proofs, err := partyNode.appendCovers(canon.AppendBytes(nil, point), sealedHeight, boundary, height)
+	if err := errors.Join(pointErr, err, offer.ExportRole(addFile.InDirectory(roleDirectoryName))); err != nil {
 		return err
 	}
-	err = addFile.AddBytes(statementFileName, proof.AppendHashes(proof.AppendHashes(canon.AppendBytes(nil, point), logCover), resultCover))
+	err = addFile.AddBytes(statementFileName, proofs)
 	if err := errors.Join(err, buffered.Flush()); err != nil {
 		return err
 	}
@@ -114,22 +111,16 @@ func (partyNode *Node) downloadPeerInventory(ctx context.Context, directory stri
 	if _, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime); err != nil { // It asks all at once, which spares a new network the timeouts.
 		return err
 	}
-	peers := verifierclient.ListOtherVerifiers(partyNode.runtime)
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	failures := []error{errors.New("no other verifier supplied an inventory")}
-	for _, peer := range peers {
-		err := partyNode.getStateClient().Call(ctx, peer, inventoryService, requestInventory, nil, func(stream io.Reader) error {
+	client := partyNode.getVerifierClient()
+	return client.TryPeers(ctx, func(peer proof.Node) error {
+		err := client.Call(ctx, peer, inventoryService, requestInventory, nil, func(stream io.Reader) error {
 			return inventory.ReadStream(stream, partyNode.runtime.FS, directory, partyNode.newFileChecker())
 		})
-		if err == nil {
-			err = partyNode.verifyPeerInventory(ctx, directory)
-		}
-		if err == nil || ctx.Err() != nil {
+		if err != nil {
 			return err
 		}
-		failures = append(failures, fmt.Errorf("%s: %s", peer.Name, err.Error()))
-	}
-	return errors.Join(failures...)
+		return partyNode.verifyPeerInventory(ctx, directory)
+	})
 }
 
 // newFileChecker keeps a peer from filling the disk, and from adding a file that a store would trust.
@@ -168,7 +159,10 @@ func (partyNode *Node) verifyPeerInventory(ctx context.Context, directory string
 	}
 	stored, err := state.ReadInventory(fileSystem, fileSystem.PathJoin(directory, StateDirectoryName))
 	if err == nil {
-		err = stored.Verify(ctx, runtime.Archive, statement.Statement, resultCover, runs)
+		err = stored.Verify(statement.Statement, resultCover, runs)
+	}
+	if err == nil {
+		err = stored.CheckRuns(ctx, runtime.Archive)
 	}
 	if err != nil {
 		return err

@@ -122,6 +122,9 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	runtime.SetTokenAuthenticator(partyNode.tokenGate.authenticateToken)
 	runtime.ServeMembership(store)
 	statesync.Serve(runtime.Endpoint, partyNode.State)
+	if runtime.Self.Role == proof.RoleVerifier {
+		partyNode.servePrefixProofs()
+	}
 	partyNode.registerOffloadMetrics()
 	partyNode.replayMeter = newReplayMeter(partyNode)
 	partyNode.registerBaseRunMetrics()

@@ -34,11 +34,7 @@ func (partyNode *Node) fetchForReplay(ctx context.Context, record state.SealedRe
 
 // NewSealedReader returns a reader of State that asks the other verifiers during an outage of the archive.
 func (partyNode *Node) NewSealedReader(ctx context.Context) *statesync.SealedReader {
-	client := partyNode.getStateClient()
-	client.ListPeers = func() []proof.Node {
-		return slices.DeleteFunc(partyNode.listStatePeers(), func(peer proof.Node) bool { return peer.Role != proof.RoleVerifier })
-	}
-	return client.NewSealedReader(ctx, partyNode.State)
+	return partyNode.getVerifierClient().NewSealedReader(ctx, partyNode.State)
 }
 
 // FetchSubstitutes takes the error of a read of Ledger or State. If that needed sealed data during an outage of the

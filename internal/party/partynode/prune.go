@@ -141,6 +141,9 @@ func (partyNode *Node) pruneUnderDiskPressure(ctx context.Context) (isDone bool,
 		var durableHeight proof.Height
 		if durableHeight, err = partyNode.State.FetchDurableHeight(expiredHeight); err == nil {
 			height = max(height, durableHeight)
+		} else {
+			durableHeight, quorumErr = partyNode.confirmPrefix(ctx, expiredHeight)
+			height = max(height, durableHeight)
 		}
 	}
 	if height == 0 {

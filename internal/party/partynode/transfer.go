@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/network/node"
@@ -124,8 +125,23 @@ func (partyNode *Node) transferState(ctx context.Context, networkHeight proof.He
 func (partyNode *Node) getStateClient() statesync.Client {
 	return statesync.Client{
 		Endpoint: partyNode.runtime.Endpoint, ListPeers: partyNode.listStatePeers,
-		Party: partyNode.runtime.Self.Party, Logger: partyNode.runtime.Logger,
+		Party: partyNode.runtime.Self.Party, Logger: partyNode.runtime.Logger, RebuildDelay: partyNode.chooseRebuildDelay(),
 	}
+}
+
+// chooseRebuildDelay lets an operator restore an object that all verifiers have lost. Then the first of them replays, and the others wait for it.
+func (partyNode *Node) chooseRebuildDelay() time.Duration {
+	const minDelay, delayPerRank = 10 * time.Minute, time.Minute
+	verifiers := partyNode.runtime.Endpoint.Membership().ListNodes(proof.RoleVerifier)
+	if rank := slices.IndexFunc(verifiers, func(peer proof.Node) bool { return peer.ID == partyNode.runtime.Self.ID }); rank >= 0 {
+		return minDelay + time.Duration(rank)*delayPerRank
+	}
+	return 0
+}
+
+// getVerifierClient returns a client of the other verifiers.
+func (partyNode *Node) getVerifierClient() statesync.Client {
+	return partyNode.getStateClient().Filter(func(peer proof.Node) bool { return peer.Role == proof.RoleVerifier })
 }
 
 // getCopyingClient returns a client that pauses while the disk is full.

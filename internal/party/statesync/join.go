@@ -4,14 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"sync"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
-	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
 // planTimeout replaces receiveTimeout for a join plan, whose sender first rewinds each table's bitmap, and for other services.
@@ -90,64 +86,4 @@ func checkJoinedState(store *state.Store) error {
 		return fmt.Errorf("%w: it lacks part of the conflict window: base height=%d, expected at most %d", errUselessJoin, store.BaseHeight(), windowBase)
 	}
 	return err
-}
-
-// remotePeer implements state.Peer.
-type remotePeer struct {
-	ctx    context.Context
-	client Client
-	node   proof.Node
-}
-
-func (peer remotePeer) String() string { return peer.node.Name }
-
-func (peer remotePeer) FetchPatch(request state.PatchRequest) (patch []byte, err error) {
-	err = peer.client.callPeer(peer.ctx, peer.node, framePatchRequest, encodePatchRequest(request), func(response io.Reader) (err error) {
-		patch, err = io.ReadAll(io.LimitReader(response, maxHeightBytes))
-		return err
-	})
-	return patch, err
-}
-
-func (peer remotePeer) FetchSegment(request []byte, readEntries func(io.Reader) error) error {
-	return peer.client.callPeer(peer.ctx, peer.node, frameSegmentRequest, request, readEntries)
-}
-
-func (peer remotePeer) FetchJoinPlan(request state.PlanRequest, readPlan func(io.Reader) error) error {
-	if request.Kind == state.PlanComplete { // Its boundary recedes with each attempt.
-		peer.client.gracePeriod = maxGracePeriod
-	}
-	kind, encoded := framePlanRequest, canon.AppendUvarint(nil, request.RootHeight)
-	if request.Kind != state.PlanLiveRows {
-		kind, encoded = frameBasePlanRequest, append(encoded, byte(request.Kind))
-	} else {
-		encoded = canon.AppendUvarint(encoded, request.MaxRowCount) // The previous release ignores it.
-	}
-	return peer.client.callPeer(peer.ctx, peer.node, kind, encoded, readPlan)
-}
-
-// localPeer implements state.Peer on a store in this process.
-type localPeer struct{ store *state.Store }
-
-func (localPeer) String() string { return "the local state" }
-
-func (peer localPeer) FetchPatch(request state.PatchRequest) ([]byte, error) {
-	return peer.store.ExportPatch(request)
-}
-
-func (peer localPeer) FetchSegment(request []byte, readEntries func(io.Reader) error) error {
-	return pipeStream(func(output io.Writer) error { return peer.store.ExportSegment(output, request) }, readEntries)
-}
-
-func (peer localPeer) FetchJoinPlan(request state.PlanRequest, readPlan func(io.Reader) error) error {
-	return pipeStream(func(output io.Writer) error { return peer.store.ExportJoinPlan(output, request) }, readPlan)
-}
-
-func pipeStream(write func(io.Writer) error, read func(io.Reader) error) error {
-	reader, writer := io.Pipe()
-	var writing sync.WaitGroup
-	writing.Go(func() { writer.CloseWithError(write(writer)) })
-	defer writing.Wait()
-	defer reader.Close()
-	return read(reader)
 }

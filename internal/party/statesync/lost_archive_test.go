@@ -3,7 +3,7 @@ package statesync
 import (
 	"context"
 	"errors"
-	"fmt"
+	"io"
 	"regexp"
 	"testing"
 	"time"
@@ -11,13 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
 func applySealableHistory(t *testing.T, store *state.Store) *state.Store {
@@ -150,11 +150,12 @@ func TestObjectsThatReturnOneAtATimeStartNoRebuild(t *testing.T) {
 // firstGroupPeer is like a pruned node that has only live rows in the first group of a table.
 type firstGroupPeer struct{ statetest.Peer }
 
-func (peer firstGroupPeer) FetchPatch(request state.PatchRequest) ([]byte, error) {
-	if request.FirstIndex > 0 {
-		return nil, recordlog.ErrPruned
+func (peer firstGroupPeer) Fetch(kind state.ExportKind, request []byte, readResponse func(io.Reader) error) error {
+	reader := canon.NewReader(request)
+	if _, firstIndex := reader.ReadUvarint(), reader.ReadUvarint(); firstIndex > 0 {
+		return recordlog.ErrPruned
 	}
-	return peer.Peer.FetchPatch(request)
+	return peer.Peer.Fetch(kind, request, readResponse)
 }
 
 func TestPartialRepairKeepsAnObjectThatCanReturn(t *testing.T) {
@@ -173,15 +174,27 @@ func TestPartialRepairKeepsAnObjectThatCanReturn(t *testing.T) {
 
 func TestLostObjectThatNoPeerHasNeedsARebuild(t *testing.T) {
 	t.Parallel()
-	store, client := openStoreWithLostObjects(t, vfs.NewMem()), connectPeers(t, openStoreWithLostObjects(t, vfs.NewMem()))
+	store, lost, lagging := openStoreWithLostObjects(t, vfs.NewMem()), openStoreWithLostObjects(t, vfs.NewMem()), statetest.Open(t, vfs.NewMem())
 	var damage *state.DamageError
 	require.ErrorAs(t, readAllVersions(store), &damage)
-	client.ListPeers()[0].Role = proof.RoleVerifier
-	err := client.RepairDamage(t.Context(), store, damage)
-	require.ErrorContains(t, err, "peer refused the request")
-	var violation error
-	if !errors.Is(err, state.ErrCorrupt) {
-		violation = fmt.Errorf("expected state.ErrCorrupt, actual a retryable error: %w", err)
+	repairFrom := func(rebuildDelay time.Duration, peers ...*state.Store) error {
+		client := connectPeers(t, peers...)
+		for index := range peers {
+			client.ListPeers()[index].Role = proof.RoleVerifier
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		listPeers, attemptCount := client.ListPeers, 0
+		client.RebuildDelay, client.ListPeers = rebuildDelay, func() []proof.Node {
+			if attemptCount++; attemptCount == 2 {
+				cancel()
+			}
+			return listPeers()
+		}
+		return client.RepairWhenPossible(ctx, store, damage)
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/all-verifiers-lose-an-object.md", violation)
+	require.ErrorIs(t, repairFrom(time.Nanosecond, lost), state.ErrCorrupt)
+	require.ErrorIs(t, repairFrom(time.Hour, lost), context.Canceled, "the object may still return")
+	require.ErrorIs(t, repairFrom(0, lost), context.Canceled, "a replica node waits for its verifier")
+	require.ErrorIs(t, repairFrom(time.Nanosecond, lost, lagging), context.Canceled, "a verifier that rebuilds will have the versions")
 }

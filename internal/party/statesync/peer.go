@@ -11,30 +11,18 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
-	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/storage/state/baserun"
+	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/canon"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// A connection carries one request. The response is any number of data frames and an end frame,
-// whose payload is empty or an error message. An empty data frame is a keep-alive.
+// A connection carries one request, whose frame kind is frameTransferRequest or a state.ExportKind. The response is any number of data
+// frames and an end frame, which is empty or has a state.RefusalReason and a message. An empty data frame is a keep-alive.
 const serviceName = "statesync"
 
-const (
-	frameTransferRequest byte = iota + 1
-	framePatchRequest
-	frameData
-	frameEnd
-	frameSegmentRequest
-	framePlanRequest
-	framePatchRangeRequest
-	frameRunRequest
-	frameBasePlanRequest
-)
+const frameTransferRequest, frameData, frameEnd byte = 1, 3, 4
 
 const (
 	receiveTimeout   = 5 * time.Second
@@ -62,15 +50,20 @@ func Handle(endpoint *transport.Endpoint, service string, writeResponse Response
 	endpoint.Handle(service, (&server{writeResponse: writeResponse, requestCounts: map[proof.NodeID]int{}}).handleConnection)
 }
 
-// stateServer answers other nodes' requests for snapshots and patches.
-type stateServer struct {
-	store     *state.Store
-	planMutex sync.Mutex
-}
-
 // Serve makes endpoint answer the requests of other nodes' Clients from store.
 func Serve(endpoint *transport.Endpoint, store *state.Store) {
-	Handle(endpoint, serviceName, (&stateServer{store: store}).writeResponse)
+	Handle(endpoint, serviceName, func(ctx context.Context, _ proof.Node, output io.Writer, kind byte, request []byte) error {
+		if kind != frameTransferRequest {
+			return store.Export(ctx, output, state.ExportKind(kind), request)
+		}
+		span, err := decodeSpan(request)
+		if err != nil {
+			return err
+		} else if baseHeight := store.BaseHeight(); span.FirstHeight <= baseHeight {
+			return fmt.Errorf("the heights up to %d: %w", baseHeight, recordlog.ErrPruned)
+		}
+		return WriteTransfer(ctx, output, store, span)
+	})
 }
 
 func (server *server) addRequests(peer proof.NodeID, delta int) (requestCount int) {
@@ -93,62 +86,18 @@ func (server *server) handleConnection(ctx context.Context, conn *transport.Conn
 	err = server.writeResponse(ctx, conn.Peer(), frameWriter{conn}, kind, request)
 	stopKeepAlives()
 	if err != nil {
-		return conn.Send(frameEnd, []byte(err.Error()))
+		refusal := state.NewRefusal(err)
+		return conn.Send(frameEnd, []byte{byte(refusal.Reason)}, []byte(refusal.Message))
 	}
 	return conn.Send(frameEnd)
 }
 
-func (server *stateServer) writeResponse(ctx context.Context, _ proof.Node, writer io.Writer, kind byte, request []byte) error {
-	switch kind {
-	case frameTransferRequest:
-		span, err := decodeSpan(request)
-		if err != nil {
-			return err
-		}
-		if baseHeight := server.store.BaseHeight(); span.FirstHeight <= baseHeight {
-			return fmt.Errorf("the heights up to %d are pruned", baseHeight)
-		}
-		return WriteTransfer(ctx, writer, server.store, span)
-	case frameSegmentRequest:
-		return server.store.ExportSegment(writer, request)
-	case framePlanRequest, frameBasePlanRequest:
-		// A plan can take as much memory as a table's bitmap.
-		if !server.planMutex.TryLock() {
-			return errors.New("another node is fetching a join plan")
-		}
-		defer server.planMutex.Unlock()
-		reader := canon.NewReader(request)
-		plan := state.PlanRequest{RootHeight: proof.Height(reader.ReadUvarint())}
-		if kind == frameBasePlanRequest {
-			plan.Kind = state.PlanKind(reader.ReadUint8())
-		} else if reader.Remaining() > 0 {
-			plan.MaxRowCount = reader.ReadUvarint()
-		}
-		if err := reader.Finish(); err != nil || plan.Kind > state.PlanComplete {
-			return fmt.Errorf("invalid request for a join plan of kind=%d", plan.Kind)
-		}
-		return server.store.ExportJoinPlan(writer, plan)
-	case frameRunRequest:
-		return server.store.BaseRuns().ExportFrames(ctx, writer, request)
-	case framePatchRangeRequest:
-		return writePatchRange(writer, server.store, request)
-	case framePatchRequest:
-		reader := canon.NewReader(request)
-		patch, err := server.store.ExportPatch(readPatchRequest(&reader))
-		if err = errors.Join(reader.Finish(), err); err == nil {
-			_, err = writer.Write(patch)
-		}
-		return err
+// decodeRefusal also takes the bare message of the previous release.
+func decodeRefusal(payload []byte) *state.Refusal {
+	if len(payload) > 0 && payload[0] <= byte(state.RefusedLost) {
+		return &state.Refusal{Reason: state.RefusalReason(payload[0]), Message: string(payload[1:])}
 	}
-	return fmt.Errorf("unknown request kind=%d", kind)
-}
-
-func encodePatchRequest(request state.PatchRequest) []byte {
-	return canon.AppendUvarint(canon.AppendUvarint(canon.AppendUvarint(nil, request.Table), request.FirstIndex), request.VersionCount)
-}
-
-func readPatchRequest(reader *canon.Reader) state.PatchRequest {
-	return state.PatchRequest{Table: table.ID(reader.ReadUvarint()), FirstIndex: reader.ReadUvarint(), VersionCount: reader.ReadUvarint()}
+	return &state.Refusal{Message: string(payload)}
 }
 
 type frameWriter struct{ conn *transport.Conn }
@@ -196,7 +145,7 @@ func (reader *frameReader) Read(destination []byte) (int, error) {
 		case kind == frameEnd && len(payload) == 0:
 			return 0, io.EOF
 		case kind != frameData:
-			return 0, fmt.Errorf("peer refused the request: %.500q", payload)
+			return 0, decodeRefusal(payload)
 		}
 		reader.frame, reader.unread = payload, payload
 		reader.receivedBytes, reader.waitDuration = reader.receivedBytes+len(payload), reader.waitDuration+time.Since(start)
@@ -216,13 +165,27 @@ type Client struct {
 	Logger *slog.Logger
 	// WaitForSpace, if not nil, precedes the receipt of each frame.
 	WaitForSpace func(context.Context) error
+	// RebuildDelay, unless 0, is how long RepairWhenPossible waits for data that every other verifier has lost too.
+	RebuildDelay time.Duration
 
 	// gracePeriod is that of frameReader, for a peer of another party.
 	gracePeriod time.Duration
 }
 
-func (client Client) callPeer(ctx context.Context, peer proof.Node, kind byte, request []byte, readResponse func(io.Reader) error) error {
-	return client.Call(ctx, peer, serviceName, kind, request, readResponse)
+// remotePeer implements state.Peer.
+type remotePeer struct {
+	ctx    context.Context
+	client Client
+	node   proof.Node
+}
+
+func (peer remotePeer) String() string { return peer.node.Name }
+
+func (peer remotePeer) Fetch(kind state.ExportKind, request []byte, readResponse func(io.Reader) error) error {
+	if kind == state.ExportBasePlan { // A verifier's boundary recedes with each attempt.
+		peer.client.gracePeriod = maxGracePeriod
+	}
+	return peer.client.Call(peer.ctx, peer.node, serviceName, byte(kind), request, readResponse)
 }
 
 // Call sends one request to a service of Handle. A peer of another party must keep sending.
@@ -235,7 +198,7 @@ func (client Client) Call(ctx context.Context, peer proof.Node, service string, 
 		if peer.Party == client.Party { // It may be reading a slow archive, and gains nothing from a delay.
 			response.gracePeriod = math.MaxInt64
 		}
-		if service != serviceName || kind == framePlanRequest || kind == frameBasePlanRequest {
+		if service != serviceName || kind == byte(state.ExportPlan) || kind == byte(state.ExportBasePlan) {
 			response.timeout = planTimeout
 		}
 		if client.WaitForSpace != nil {
@@ -245,17 +208,37 @@ func (client Client) Call(ctx context.Context, peer proof.Node, service string, 
 	})
 }
 
-// tryPeers calls attempt with each peer until one succeeds or the problem turns out to be local.
-func (client Client) tryPeers(ctx context.Context, store *state.Store, attempt func(peer proof.Node) error) error {
+// TryPeers calls attempt with each peer until one succeeds or the problem turns out to be local.
+func (client Client) TryPeers(ctx context.Context, attempt func(peer proof.Node) error) error {
 	failures := []error{errors.New("no peer supplied the data")}
 	for _, peer := range client.ListPeers() {
 		err := attempt(peer)
-		if err == nil || errors.Is(err, state.ErrCorrupt) || ctx.Err() != nil || store.Err() != nil {
+		if err == nil || errors.Is(err, state.ErrCorrupt) || ctx.Err() != nil {
 			return err
 		}
 		failures = append(failures, fmt.Errorf("peer %s: %w", peer.Name, err))
 	}
 	return errors.Join(failures...)
+}
+
+// Filter returns a client for the peers that satisfy isAsked.
+func (client Client) Filter(isAsked func(proof.Node) bool) Client {
+	listAll := client.ListPeers
+	client.ListPeers = func() []proof.Node {
+		return slices.DeleteFunc(slices.Clone(listAll()), func(peer proof.Node) bool { return !isAsked(peer) })
+	}
+	return client
+}
+
+// FetchRunFrames is a baserun.FetchFunc. It asks the other parties' verifiers, because the party's own nodes share its archive.
+func (client Client) FetchRunFrames(ctx context.Context, request []byte, readResponse func(io.Reader) error) error {
+	client = client.Filter(func(peer proof.Node) bool { return peer.Party != client.Party && peer.Role == proof.RoleVerifier })
+	if len(client.ListPeers()) == 0 {
+		return baserun.ErrNoPeers
+	}
+	return client.TryPeers(ctx, func(peer proof.Node) error {
+		return remotePeer{ctx, client, peer}.Fetch(state.ExportRunFrames, request, readResponse)
+	})
 }
 
 // TransferState brings store to target.Height. It tries each peer once, continuing where the last
@@ -264,52 +247,10 @@ func (client Client) TransferState(ctx context.Context, store *state.Store, targ
 	if store.Height() >= target.Height {
 		return nil
 	}
-	return client.tryPeers(ctx, store, func(peer proof.Node) error {
+	return client.TryPeers(ctx, func(peer proof.Node) error {
 		span := Span{FirstHeight: store.Height() + 1, LastHeight: target.Height, RootHeight: target.RootHeight}
-		return client.callPeer(ctx, peer, frameTransferRequest, span.encode(), func(response io.Reader) error {
+		return client.Call(ctx, peer, serviceName, frameTransferRequest, span.encode(), func(response io.Reader) error {
 			return ReadTransfer(ctx, response, store, target)
 		})
 	})
-}
-
-// RepairDamage restores damaged versions. It tries each peer once. If the error wraps
-// state.ErrCorrupt, no peer can help and the state must be rebuilt.
-func (client Client) RepairDamage(ctx context.Context, store *state.Store, damage *state.DamageError) error {
-	isContradicted := false
-	err := client.tryPeers(ctx, store, func(peer proof.Node) error {
-		err := store.Repair(damage, remotePeer{ctx, client, peer})
-		isContradicted = isContradicted || peer.Party == client.Party && errors.Is(err, state.ErrUnauthentic)
-		return err
-	})
-	// A node that has replayed an edited row has a wrong version root, which no honest patch matches. Only the
-	// node's own party counts, so that another cannot cause a rebuild.
-	if err != nil && ctx.Err() == nil && isContradicted {
-		return fmt.Errorf("%w: the version root of table=%d differs from that of another node of the party: %w", state.ErrCorrupt, damage.Table, err)
-	}
-	return err
-}
-
-// RepairWhenPossible repeats RepairDamage until a peer is reachable and has caught up, or none can help.
-// It also ends when a missing or altered archive object has been restored.
-func (client Client) RepairWhenPossible(ctx context.Context, store *state.Store, damage *state.DamageError) error {
-	for {
-		if archive.IsObjectRestored(damage) {
-			client.Logger.Info("the archive object is readable again", "table", damage.Table, "version", damage.Index)
-			return nil
-		}
-		start := time.Now()
-		err := client.RepairDamage(ctx, store, damage)
-		if err == nil {
-			client.Logger.Info("repaired damaged versions", "table", damage.Table, "version", damage.Index)
-			return nil
-		}
-		if errors.Is(err, state.ErrCorrupt) || store.Err() != nil {
-			return err
-		}
-		client.Logger.Warn("repair failed, retrying", "table", damage.Table, "version", damage.Index, "error", err)
-		client.gracePeriod = min(2*time.Since(start), maxGracePeriod)
-		if err := notify.Sleep(ctx, repairRetryDelay); err != nil {
-			return err
-		}
-	}
 }

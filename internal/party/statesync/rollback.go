@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,7 +20,7 @@ import (
 var ErrRollbackPruned = errors.New("the state of that height is pruned")
 
 // RollBackState removes the heights above height from a closed store, for recovery from a fork. It
-// copies the earlier heights to a new directory, so it needs as much free space as the state takes.
+// builds a new directory, from a base if it can and otherwise from all earlier heights.
 // After a crash it resumes; at worst the store is then empty. After ErrRollbackPruned or state.ErrCorrupt, the
 // store is unchanged and must be rebuilt.
 func RollBackState(ctx context.Context, options state.Options, height proof.Height) error {
@@ -54,6 +55,16 @@ func RollBackState(ctx context.Context, options state.Options, height proof.Heig
 
 // openCopy returns a store from which the heights of source lead to height.
 func openCopy(ctx context.Context, source *state.Store, options state.Options, height proof.Height) (*state.Store, error) {
+	if source.CanExportInventory() && options.MaxLocalBytes > 0 {
+		joined, err := joinOwnBase(ctx, source, options, height)
+		if err == nil || ctx.Err() != nil {
+			return joined, err
+		}
+		cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).Warn("cannot roll back from a base, so copying all heights", "error", err)
+		if err := durable.RemoveDirectory(options.FS, options.Directory); err != nil {
+			return nil, err
+		}
+	}
 	if source.BaseHeight() == 0 {
 		return state.Open(options)
 	}
@@ -68,10 +79,24 @@ func openCopy(ctx context.Context, source *state.Store, options state.Options, h
 	if windowBase < source.BaseHeight() {
 		return nil, ErrRollbackPruned
 	}
-	joined, err := state.Join(ctx, options, state.JoinOptions{RootHeight: height, ResultRoot: root, Peers: []state.Peer{localPeer{source}}})
+	joined, err := state.Join(ctx, options, state.JoinOptions{RootHeight: height, ResultRoot: root, Peers: []state.Peer{state.LocalPeer{Store: source}}})
 	if err != nil && ctx.Err() == nil {
 		// Join does not wrap the errors of its peers, such as a failed read of pruned history.
 		return nil, fmt.Errorf("%w: %w", ErrRollbackPruned, err)
+	}
+	return joined, err
+}
+
+// joinOwnBase returns a complete store at the last boundary that was in effect at height.
+func joinOwnBase(ctx context.Context, source *state.Store, options state.Options, height proof.Height) (*state.Store, error) {
+	directory := options.Directory + ".inventory"
+	stored, err := source.SaveInventoryAt(directory, height)
+	var joined *state.Store
+	if err == nil {
+		joined, err = state.Join(ctx, options, state.JoinOptions{Inventory: stored, Peers: []state.Peer{state.LocalPeer{Store: source}}})
+	}
+	if removeErr := durable.RemoveDirectory(options.FS, directory); removeErr != nil && err == nil {
+		return nil, errors.Join(removeErr, joined.Close())
 	}
 	return joined, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/storage/state/statetest"
+	"github.com/vinterhall/vinterdb/proof/keyrun"
 )
 
 func TestRollbackWithoutTheArchiveAsksForARebuild(t *testing.T) {
@@ -126,4 +127,30 @@ func TestRollbackOfDamagedVersionsReportsCorruption(t *testing.T) {
 			require.Error(t, err, "the partial copy must be removed")
 		})
 	}
+}
+
+func TestVerifierRollsBackFromABase(t *testing.T) {
+	t.Parallel()
+	disk := vfs.NewMem()
+	options := statetest.NewPrunedOptions(disk, nil)
+	options.MaxLocalBytes, options.BaseRunRole, options.Archive = 1<<20, state.BuildsBaseRuns, statetest.OpenArchive(t, disk, "file:///remote")
+	store, model := statetest.OpenWithOptions(t, options), statetest.NewModel(t, 1)
+	model.WindowLength, model.BaseLength = 20, 300
+	var commonRuns []keyrun.BaseRun
+	for range 2 {
+		commonRuns = model.EffectiveRuns
+		model.ApplyBatches(store, 1600)
+		statetest.BuildBaseRuns(t, store)
+		model.EffectiveRuns = store.BaseRuns().ListActive()
+		require.NoError(t, new(state.Shrinker{Store: store}).AddBytes(t.Context(), 1<<20))
+	}
+	require.NoError(t, store.Close())
+
+	require.NoError(t, RollBackState(t.Context(), options, 2500))
+	store = statetest.OpenWithOptions(t, options)
+	require.EqualValues(t, 2500, store.Height())
+	require.Equal(t, commonRuns, store.BaseRuns().ListActive(), "a copy of all heights would have no run")
+	statetest.BuildBaseRuns(t, store)
+	model.RequireStore(store)
+	require.NoError(t, scrubWithoutPauses(store, nil))
 }

@@ -1,9 +1,7 @@
 package statesync
 
 import (
-	"bytes"
 	"errors"
-	"io"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,14 +16,8 @@ import (
 )
 
 // newTestFetcher returns a peer that sends the first sentPercent of each response.
-func newTestFetcher(store *state.Store, sentPercent int) patchRangeFetcher {
-	return func(request []byte, readResponse func(io.Reader) error) error {
-		var response bytes.Buffer
-		if err := writePatchRange(&response, store, request); err != nil {
-			return err
-		}
-		return readResponse(bytes.NewReader(response.Bytes()[:response.Len()*sentPercent/100]))
-	}
+func newTestFetcher(store *state.Store, sentPercent int) state.Peer {
+	return statetest.Peer{Store: store, Edit: func(response []byte) []byte { return response[:len(response)*sentPercent/100] }}
 }
 
 func TestSealedVersionsComeFromPeersDuringAnArchiveOutage(t *testing.T) {
@@ -51,9 +43,9 @@ func TestSealedVersionsComeFromPeersDuringAnArchiveOutage(t *testing.T) {
 	store = statetest.OpenWithOptions(t, options)
 	honest, dishonest := applyHistory(statetest.Open(t, vfs.NewMem()), 1, 1700), applyHistory(statetest.Open(t, vfs.NewMem()), 2, 2000)
 
-	var peers []patchRangeFetcher
+	var peers []state.Peer
 	var peerErrors []error
-	reader := &SealedReader{store: store, tryPeers: func(attempt func(patchRangeFetcher) error) error {
+	reader := &SealedReader{store: store, tryPeers: func(attempt func(state.Peer) error) error {
 		peerErrors = nil
 		for _, peer := range peers {
 			err := attempt(peer)
@@ -79,7 +71,7 @@ func TestSealedVersionsComeFromPeersDuringAnArchiveOutage(t *testing.T) {
 	}
 	versionCount := proof.VersionIndex(store.Snapshot().VersionCount(id))
 
-	peers = []patchRangeFetcher{newTestFetcher(dishonest, 100), newTestFetcher(honest, 30)}
+	peers = []state.Peer{newTestFetcher(dishonest, 100), newTestFetcher(honest, 30)}
 	err = compareVersions(0, versionCount)
 	require.ErrorIs(t, err, archive.ErrUnavailable)
 	require.NotErrorIs(t, err, durable.ErrCorrupt)

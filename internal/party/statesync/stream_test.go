@@ -170,7 +170,7 @@ func TestJoinStartsOverIfItsBaseIsInsideTheConflictWindow(t *testing.T) {
 	target := getTarget(t, source)
 	model.ApplyBatches(source, 10)
 	laterTarget, options := getTarget(t, source), statetest.NewPrunedOptions(vfs.NewMem(), nil)
-	store, err := state.Join(t.Context(), options, state.JoinOptions{RootHeight: laterTarget.RootHeight, ResultRoot: laterTarget.ResultRoot, Peers: []state.Peer{localPeer{source}}})
+	store, err := state.Join(t.Context(), options, state.JoinOptions{RootHeight: laterTarget.RootHeight, ResultRoot: laterTarget.ResultRoot, Peers: []state.Peer{state.LocalPeer{Store: source}}})
 	require.NoError(t, err)
 	require.NoError(t, store.Close())
 

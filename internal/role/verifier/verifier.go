@@ -152,7 +152,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 // recovery abandons. Its countersignatures for them are kept beside the branch.
 func discardAbove(runtime *node.Runtime, height proof.Height) error {
 	return errors.Join(
-		runtime.RemoveDataPath(keyIndexDirectoryName),
+		keyindex.DiscardFrom(runtime.FS, runtime.GetDataPath(keyIndexDirectoryName), height),
 		abandonSignatures(runtime.FS, runtime.GetDataPath(signatureFileName), runtime.GetDataPath(integrity.BranchDirectoryName), height))
 }
 

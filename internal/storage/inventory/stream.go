@@ -95,3 +95,16 @@ func receiveFile(stream io.Reader, fileSystem vfs.FS, filePath string, size uint
 	}
 	return err
 }
+
+// NewDirectoryWriter returns a function that writes each file below directory.
+func NewDirectoryWriter(fileSystem vfs.FS, directory string) AddFileFunc {
+	return func(name string, content *io.SectionReader) error {
+		if err := durable.MakeDirectory(fileSystem, fileSystem.PathJoin(directory, path.Dir(name))); err != nil {
+			return err
+		}
+		return durable.StreamFile(fileSystem, fileSystem.PathJoin(directory, name), func(file io.Writer) error {
+			_, err := io.CopyN(file, content, content.Size())
+			return err
+		})
+	}
+}

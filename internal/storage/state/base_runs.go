@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -155,8 +154,8 @@ func (runs *BaseRuns) readLists() ([]keyrun.BaseRun, error) {
 	return active, nil
 }
 
-func encodeLists(active []*baserun.Run, retired []*retiredRun) []byte {
-	encoded := keyrun.AppendBaseRuns(nil, describeRuns(active))
+func encodeLists(active []keyrun.BaseRun, retired []*retiredRun) []byte {
+	encoded := keyrun.AppendBaseRuns(nil, active)
 	for _, run := range retired {
 		encoded = canon.AppendVarint(run.Append(encoded), run.obsoleteTime)
 	}
@@ -167,12 +166,23 @@ func encodeLists(active []*baserun.Run, retired []*retiredRun) []byte {
 func (runs *BaseRuns) encodeCurrentLists() (active []keyrun.BaseRun, encoded []byte) {
 	runs.listMutex.Lock()
 	defer runs.listMutex.Unlock()
-	return describeRuns(runs.active), encodeLists(runs.active, runs.retired)
+	return describeRuns(runs.active), encodeLists(describeRuns(runs.active), runs.retired)
+}
+
+// encodeListsFor returns the value of runListKey for earlier active runs, with the retired ones that those have replaced.
+func (runs *BaseRuns) encodeListsFor(active []keyrun.BaseRun) []byte {
+	runs.listMutex.Lock()
+	defer runs.listMutex.Unlock()
+	return encodeLists(active, slices.DeleteFunc(slices.Clone(runs.retired), func(run *retiredRun) bool { return !run.isReplacedBy(active) }))
+}
+
+func (run *retiredRun) isReplacedBy(others []keyrun.BaseRun) bool {
+	return slices.ContainsFunc(others, func(other keyrun.BaseRun) bool { return other.Span != run.Span && other.Contains(run.Span) })
 }
 
 // commitLists stores and publishes the lists. It requires changeMutex.
 func (runs *BaseRuns) commitLists(active []*baserun.Run, retired []*retiredRun) error {
-	encoded := encodeLists(active, retired)
+	encoded := encodeLists(describeRuns(active), retired)
 	store := runs.store
 	store.syncMutex.Lock()
 	defer store.syncMutex.Unlock()
@@ -216,11 +226,6 @@ func (runs *BaseRuns) EvictFiltersIfDue() error {
 		return nil
 	}
 	return runs.store.lsm.EvictBaseFilters()
-}
-
-// ExportFrames answers a peer's Options.FetchRunFrames.
-func (runs *BaseRuns) ExportFrames(ctx context.Context, output io.Writer, request []byte) error {
-	return runs.storage.ExportFrames(ctx, output, request)
 }
 
 // failIfCorrupt returns err. Damage that no peer has repaired fails the store.
@@ -393,7 +398,7 @@ func (runs *BaseRuns) markObsolete(countersigned []keyrun.BaseRun, now time.Time
 	isMarked := map[string]bool{}
 	runs.listMutex.Lock()
 	for _, run := range runs.retired {
-		if run.obsoleteTime == 0 && slices.ContainsFunc(countersigned, func(other keyrun.BaseRun) bool { return other.Span != run.Span && other.Contains(run.Span) }) {
+		if run.obsoleteTime == 0 && run.isReplacedBy(countersigned) {
 			run.obsoleteTime, run.readers, run.opened, isMarked[run.String()] = proof.NewTimestamp(now), weak.Make(run.opened), nil, true
 		}
 	}

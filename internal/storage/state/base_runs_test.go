@@ -227,7 +227,7 @@ func TestAnotherPartySuppliesDamagedObjects(t *testing.T) {
 	options.OnRunDamage = func(error) { alarmCount.Add(1) }
 	options.FetchRunFrames = func(ctx context.Context, request []byte, readResponse func(io.Reader) error) error {
 		var response bytes.Buffer
-		if err := peer.BaseRuns().ExportFrames(ctx, &response, request); err != nil {
+		if err := peer.Export(ctx, &response, state.ExportRunFrames, request); err != nil {
 			return err
 		} else if isPeerLying.Load() {
 			response.Bytes()[response.Len()-1]++

@@ -191,9 +191,11 @@ func isColdDamage(err error) bool {
 	return isCorruption && corruption.Source == recordlog.SourceCold
 }
 
+var errObjectDamaged = fmt.Errorf("%w until an object is repaired", archive.ErrUnavailable)
+
 // reportColdDamage starts the repair of an object, until which the reader sees an outage. The local state is intact.
 func (target *tableStore) reportColdDamage(err error) error {
-	return fmt.Errorf("%w until an object is repaired: %s", archive.ErrUnavailable, target.reportReadError(err).Error())
+	return fmt.Errorf("%w: %s", errObjectDamaged, target.reportReadError(err).Error())
 }
 
 // SetSubstituteSource lets WaitForArchive call fetch, which returns true if it has passed the record to AddSubstitutes.

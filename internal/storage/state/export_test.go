@@ -70,3 +70,8 @@ func (writer *Writer) HoldsWriteMutex() bool { return writer.holdsWriteMutex }
 
 // GetFS returns the file system of the store.
 func (store *Store) GetFS() vfs.FS { return store.disk.FS }
+
+// ExportPatch is the response to a request of that kind.
+func (store *Store) ExportPatch(request PatchRequest) ([]byte, error) {
+	return store.exportPatch(request)
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/inventory"
 	"github.com/vinterhall/vinterdb/internal/storage/state/baserun"
@@ -72,6 +73,31 @@ func (store *Store) ExportInventory(addFile inventory.AddFileFunc, runs []keyrun
 	if runs == nil {
 		runs, runLists = store.baseRuns.encodeCurrentLists()
 	}
+	return store.exportInventory(addFile, runs, runLists)
+}
+
+// SaveInventoryAt replaces directory with an inventory of the base runs that were in effect at height, from which a copy of the
+// store can start. It requires CanExportInventory.
+func (store *Store) SaveInventoryAt(directory string, height proof.Height) (*Inventory, error) {
+	snapshot, err := store.readCounts(height)
+	if err != nil {
+		return nil, err
+	}
+	runs, err := catalog.ReadRuns(snapshot.GetData)
+	if err != nil || keyrun.CountBases(runs) < 2 {
+		return nil, cmp.Or(err, fmt.Errorf("no base is in effect at height=%d", height))
+	}
+	err = durable.RemoveDirectory(store.disk.FS, directory)
+	if err == nil {
+		_, err = store.exportInventory(inventory.NewDirectoryWriter(store.disk.FS, directory), runs, store.baseRuns.encodeListsFor(runs))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return ReadInventory(store.disk.FS, directory)
+}
+
+func (store *Store) exportInventory(addFile inventory.AddFileFunc, runs []keyrun.BaseRun, runLists []byte) (proof.Height, error) {
 	height := runs[len(runs)-1].LastHeight
 	if height > store.SyncedHeight() {
 		return 0, fmt.Errorf("the boundary at height=%d is not durable yet", height)
@@ -119,9 +145,9 @@ func ReadInventory(fileSystem vfs.FS, directory string) (*Inventory, error) {
 	return stored, errors.Join(reader.Finish(), listReader.Err())
 }
 
-// Verify checks another party's inventory against a statement and its base runs, which objects must have. cover leads from Height to the
+// Verify checks another party's inventory against a statement and its base runs. cover leads from Height to the
 // statement. The results and row counts are trusted only once a quorum has confirmed HashJoinedResults.
-func (stored *Inventory) Verify(ctx context.Context, objects *archive.Archive, statement proof.Statement, cover []proof.Hash, runs []keyrun.BaseRun) error {
+func (stored *Inventory) Verify(statement proof.Statement, cover []proof.Hash, runs []keyrun.BaseRun) error {
 	if keyrun.CountBases(runs) < 2 || !bytes.Equal(stored.runLists, keyrun.AppendBaseRuns(nil, runs)) || stored.Height() != runs[len(runs)-1].LastHeight {
 		return fmt.Errorf("%w: the inventory lacks the base runs of the statement at height=%d", ErrUnauthentic, statement.LastHeight)
 	}
@@ -132,7 +158,7 @@ func (stored *Inventory) Verify(ctx context.Context, objects *archive.Archive, s
 	if prefix.HasRecords() || prefix.End() >= uint64(stored.Height()) || prefix.IsSealed != (prefix.End() > 0) {
 		return fmt.Errorf("%w: the results have an invalid prefix up to height=%d", ErrUnauthentic, prefix.End())
 	}
-	return stored.CheckRuns(ctx, objects)
+	return nil
 }
 
 // CheckRuns returns an error unless objects has the inventory's base runs.

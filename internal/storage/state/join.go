@@ -163,16 +163,16 @@ func (joiner *joiner) fetchLiveRows(tables []*joinedTable) error {
 func (joiner *joiner) fetchPlan() (encoded []byte, err error) {
 	var baseErr error
 	for ordinal := 0; ordinal < joiner.NearPeerCount && joiner.canJoinFromBase() && encoded == nil; ordinal++ {
-		if encoded, err = joiner.fetchPlanFrom(joiner.Peers[ordinal], PlanFromBase); err != nil {
+		if encoded, err = joiner.fetchPlanFrom(joiner.Peers[ordinal], planFromBase); err != nil {
 			baseErr = errors.Join(baseErr, fmt.Errorf("from a base, %v: %s", joiner.Peers[ordinal], err.Error()))
 		}
 	}
 	if baseErr != nil {
 		joiner.options.Logger.Info("cannot join from a base", "error", baseErr)
 	}
-	if kind := PlanLiveRows; encoded == nil {
+	if kind := planLiveRows; encoded == nil {
 		if joiner.Inventory != nil {
-			kind = PlanComplete
+			kind = planComplete
 		}
 		err = joiner.tryPeers(func(peer Peer) (err error) {
 			encoded, err = joiner.fetchPlanFrom(peer, kind)
@@ -187,7 +187,7 @@ func (joiner *joiner) fetchPlan() (encoded []byte, err error) {
 }
 
 // fetchPlanFrom starts over with an empty store. The result is nil after an error.
-func (joiner *joiner) fetchPlanFrom(peer Peer, kind PlanKind) ([]byte, error) {
+func (joiner *joiner) fetchPlanFrom(peer Peer, kind planKind) ([]byte, error) {
 	if err := errors.Join(joiner.store.Close(), durable.RemoveDirectory(joiner.options.FS, joiner.options.Directory)); err != nil {
 		return nil, err
 	}
@@ -198,15 +198,16 @@ func (joiner *joiner) fetchPlanFrom(peer Peer, kind PlanKind) ([]byte, error) {
 	joiner.store = store
 	defer store.SuspendPacing()()
 	var plan *joinPlan
-	request := PlanRequest{RootHeight: joiner.RootHeight, Kind: kind}
-	if kind == PlanLiveRows {
-		request.MaxRowCount = joiner.options.MaxLocalBytes / indexBytesPerRow
+	request := planRequest{rootHeight: joiner.RootHeight, kind: kind}
+	if kind == planLiveRows {
+		request.maxRowCount = joiner.options.MaxLocalBytes / indexBytesPerRow
 	}
-	err = peer.FetchJoinPlan(request, func(stream io.Reader) (err error) {
+	exportKind, encodedRequest := request.encode()
+	err = peer.Fetch(exportKind, encodedRequest, func(stream io.Reader) (err error) {
 		plan, err = store.importJoinPlan(stream, basePoint{joiner.RootHeight, joiner.ResultRoot}, kind)
 		return err
 	})
-	if err == nil && kind == PlanComplete {
+	if err == nil && kind == planComplete {
 		err = joiner.Inventory.completePlan(plan)
 	}
 	if err == nil {

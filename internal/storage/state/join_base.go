@@ -27,24 +27,46 @@ import (
 // with that list, and a join plan for its boundary. It must come from the party's own nodes, because no root covers its row counts.
 // A store that builds base runs takes the list and the row counts from its Inventory instead.
 
-// PlanKind says where a join plan starts, and what it omits.
-type PlanKind uint8
+// planKind says where a join plan starts, and what it omits.
+type planKind uint8
 
 const (
-	// PlanLiveRows starts with the conflict window of PlanRequest.RootHeight.
-	PlanLiveRows PlanKind = iota
-	// PlanFromBase starts at the last boundary in effect there.
-	PlanFromBase
-	// PlanComplete starts at PlanRequest.RootHeight, and has the dropped tables too. It has no list of runs, and any party can supply it.
-	PlanComplete
+	// planLiveRows starts with the conflict window of planRequest.rootHeight.
+	planLiveRows planKind = iota
+	// planFromBase starts at the last boundary in effect there.
+	planFromBase
+	// planComplete starts at planRequest.rootHeight, and has the dropped tables too. It has no list of runs, and any party can supply it.
+	planComplete
 )
 
-// PlanRequest selects a join plan.
-type PlanRequest struct {
-	RootHeight proof.Height
-	Kind       PlanKind
-	// MaxRowCount, unless 0, spares both nodes a plan of more rows, which the receiver would refuse.
-	MaxRowCount uint64
+// planRequest selects a join plan.
+type planRequest struct {
+	rootHeight proof.Height
+	kind       planKind
+	// maxRowCount, unless 0, spares both nodes a plan of more rows, which the receiver would refuse.
+	maxRowCount uint64
+}
+
+func (request planRequest) encode() (ExportKind, []byte) {
+	encoded := canon.AppendUvarint(nil, request.rootHeight)
+	if request.kind == planLiveRows {
+		return ExportPlan, canon.AppendUvarint(encoded, request.maxRowCount) // The previous release ignores that, and does not send it.
+	}
+	return ExportBasePlan, append(encoded, byte(request.kind))
+}
+
+func decodePlanRequest(kind ExportKind, encoded []byte) (planRequest, error) {
+	reader := canon.NewReader(encoded)
+	request := planRequest{rootHeight: proof.Height(reader.ReadUvarint())}
+	if kind == ExportBasePlan {
+		request.kind = planKind(reader.ReadUint8())
+	} else if reader.Remaining() > 0 {
+		request.maxRowCount = reader.ReadUvarint()
+	}
+	if request.kind > planComplete {
+		reader.Failf("unknown kind=%d of a join plan", request.kind)
+	}
+	return request, reader.Finish()
 }
 
 // indexBytesPerRow is a low estimate of a row's local index entries, with the runs from which a join merges them.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -37,19 +38,25 @@ func getPrefixEnd(summary *proof.TableSummary) uint64 {
 	return alignToPrefix(summary.VersionCount)
 }
 
-func (store *Store) findPlanHeight(output io.Writer, request PlanRequest) (proof.Height, error) {
-	if request.Kind == PlanComplete {
-		return request.RootHeight, store.Snapshot().checkApplied(request.RootHeight)
+func (store *Store) findPlanHeight(output io.Writer, request planRequest) (proof.Height, error) {
+	if request.kind == planComplete {
+		return request.rootHeight, store.Snapshot().checkApplied(request.rootHeight)
 	}
-	height, err := store.FindWindowBase(request.RootHeight)
-	if err != nil || request.Kind == PlanLiveRows {
+	height, err := store.FindWindowBase(request.rootHeight)
+	if err != nil || request.kind == planLiveRows {
 		return height, err
 	}
 	return store.writeBaseRuns(output, height)
 }
 
-// ExportJoinPlan writes the plan that request selects.
-func (store *Store) ExportJoinPlan(output io.Writer, request PlanRequest) error {
+func (store *Store) exportJoinPlan(output io.Writer, kind ExportKind, encodedRequest []byte) error {
+	request, err := decodePlanRequest(kind, encodedRequest)
+	if err != nil {
+		return err
+	} else if !store.planMutex.TryLock() {
+		return errors.New("another node is fetching a join plan")
+	}
+	defer store.planMutex.Unlock()
 	height, err := store.findPlanHeight(output, request)
 	if err != nil {
 		return err
@@ -61,7 +68,7 @@ func (store *Store) ExportJoinPlan(output io.Writer, request PlanRequest) error 
 	if err != nil {
 		return err
 	}
-	header, err := store.encodePlanHeader(height, request.RootHeight, summaries)
+	header, err := store.encodePlanHeader(height, request.rootHeight, summaries)
 	if err != nil {
 		return err
 	}
@@ -69,10 +76,10 @@ func (store *Store) ExportJoinPlan(output io.Writer, request PlanRequest) error 
 	if err != nil {
 		return err
 	}
-	if _, rowCount := snapshot.CountVersionsAndRows(); request.MaxRowCount > 0 && rowCount > request.MaxRowCount {
+	if _, rowCount := snapshot.CountVersionsAndRows(); request.maxRowCount > 0 && rowCount > request.maxRowCount {
 		return fmt.Errorf("the indexes of %d rows exceed the local limit, so the join needs base runs from the party's verifier", rowCount)
 	}
-	exporter := planExporter{store, snapshot, request.Kind, bufio.NewWriterSize(output, planBufferBytes)}
+	exporter := planExporter{store, snapshot, request.kind, bufio.NewWriterSize(output, planBufferBytes)}
 	err = exporter.writeRecord(header)
 	var rowCounts []byte
 	for index := 0; index < len(summaries) && err == nil; index++ {
@@ -117,7 +124,7 @@ func (store *Store) encodePlanHeader(height, rootHeight proof.Height, summaries 
 type planExporter struct {
 	store    *Store
 	snapshot *Snapshot
-	kind     PlanKind
+	kind     planKind
 	output   *bufio.Writer
 }
 
@@ -132,10 +139,10 @@ func (exporter planExporter) writeTable(summary *proof.TableSummary) error {
 	if err != nil {
 		return err
 	}
-	if exporter.kind == PlanComplete && target.isDiscarded() {
+	if exporter.kind == planComplete && target.isDiscarded() {
 		return fmt.Errorf("table=%d: %w", target.id, recordlog.ErrPruned)
 	}
-	isDropped = isDropped && prefixEnd > 0 && exporter.kind != PlanComplete // Pruning keeps a small table too.
+	isDropped = isDropped && prefixEnd > 0 && exporter.kind != planComplete // Pruning keeps a small table too.
 	if err := exporter.writeRecord(canon.AppendBool(nil, isDropped)); err != nil {
 		return err
 	}
@@ -149,7 +156,7 @@ func (exporter planExporter) writeTable(summary *proof.TableSummary) error {
 		liveBits = opened.tree
 	}
 	writePrefix := exporter.writeBlocks
-	if isDropped || exporter.kind == PlanLiveRows {
+	if isDropped || exporter.kind == planLiveRows {
 		writePrefix = exporter.writeSubtrees
 	}
 	if err := writePrefix(target, prefixEnd, liveBits); err != nil {

@@ -77,11 +77,11 @@ func decodeJoinPlan(encoded []byte) (*joinPlan, error) {
 	return plan, reader.Finish()
 }
 
-// planImporter verifies the output of ExportJoinPlan and writes it to an empty store, which is useless after an error.
+// planImporter verifies the output of exportJoinPlan and writes it to an empty store, which is useless after an error.
 type planImporter struct {
 	store  *Store
 	stream io.Reader
-	kind   PlanKind
+	kind   planKind
 	plan   joinPlan
 	// isTombstone has the keys of the live tombstones among the table definitions, which precede every user table.
 	isTombstone map[string]bool
@@ -92,10 +92,10 @@ type planImporter struct {
 	logFlushes      errgroup.Group
 }
 
-func (store *Store) importJoinPlan(stream io.Reader, trusted basePoint, kind PlanKind) (*joinPlan, error) {
+func (store *Store) importJoinPlan(stream io.Reader, trusted basePoint, kind planKind) (*joinPlan, error) {
 	importer := &planImporter{store: store, stream: bufio.NewReaderSize(stream, planBufferBytes), kind: kind, isTombstone: map[string]bool{}}
 	importer.logFlushes.SetLimit(MaxJoinRequests)
-	if kind == PlanFromBase {
+	if kind == planFromBase {
 		if err := importer.importBaseRuns(); err != nil {
 			return &importer.plan, err
 		}
@@ -132,13 +132,13 @@ func (importer *planImporter) commitPendingBitmaps() error {
 func (importer *planImporter) importRowCounts() error {
 	err := importer.readRecord(func(record *canon.Reader) error {
 		for _, joined := range importer.plan.tables {
-			if rowCount := record.ReadUvarint(); joined.isDropped || importer.kind == PlanFromBase {
+			if rowCount := record.ReadUvarint(); joined.isDropped || importer.kind == planFromBase {
 				joined.rowCount = rowCount
 			}
 		}
 		return nil
 	})
-	if errors.Is(err, io.EOF) && importer.kind == PlanLiveRows {
+	if errors.Is(err, io.EOF) && importer.kind == planLiveRows {
 		return nil
 	}
 	return err
@@ -159,7 +159,7 @@ func (importer *planImporter) readRecord(readContent func(*canon.Reader) error) 
 
 func (importer *planImporter) importHeader(header *canon.Reader, trusted basePoint) ([]proof.TableSummary, error) {
 	height := header.ReadUvarint()
-	if importer.kind == PlanComplete && height != uint64(trusted.height) {
+	if importer.kind == planComplete && height != uint64(trusted.height) {
 		return nil, fmt.Errorf("%w: expected a plan at height=%d, actual %d", ErrUnauthentic, trusted.height, height)
 	} else if height == 0 {
 		return nil, nil
@@ -189,7 +189,7 @@ func (importer *planImporter) importHeader(header *canon.Reader, trusted basePoi
 	if rootErr != nil || uint64(leaf.Height) != height || proof.ComputeStateDigest(summaries) != leaf.StateDigest {
 		return nil, fmt.Errorf("%w: the tables at height=%d do not lead to result root %s", ErrUnauthentic, height, trusted.resultRoot)
 	}
-	if importer.plan.leaf, importer.plan.resultExtent = leaf, log.CopyExtent(); importer.kind == PlanComplete {
+	if importer.plan.leaf, importer.plan.resultExtent = leaf, log.CopyExtent(); importer.kind == planComplete {
 		return summaries, nil // The inventory has the results.
 	}
 	return summaries, errors.Join(err, log.Flush(&importer.plan.resultExtent))
@@ -201,14 +201,14 @@ func (importer *planImporter) importTable(summary *proof.TableSummary) error {
 	liveBits := newBitmapBuilder(importer.store, summary.Table)
 	err := importer.readRecord(func(record *canon.Reader) error {
 		isDropped := importer.isTombstone[string(catalog.EncodeTableKey(joined.id))] || catalog.IsExpiredKeyBucket(joined.id, importer.highestID)
-		if joined.isDropped = record.ReadBool(); joined.isDropped && (!isDropped || importer.kind == PlanComplete) {
+		if joined.isDropped = record.ReadBool(); joined.isDropped && (!isDropped || importer.kind == planComplete) {
 			return fmt.Errorf("%w: the plan omits a table that it must have", ErrUnauthentic)
 		}
 		return nil
 	})
 	for prefixEnd := getPrefixEnd(summary); joined.prefix.End() < prefixEnd && err == nil; {
 		err = importer.readRecord(func(record *canon.Reader) error {
-			if importer.kind != PlanLiveRows && !joined.isDropped {
+			if importer.kind != planLiveRows && !joined.isDropped {
 				return joined.importBlock(record, findMaxObjectLevel(joined.prefix.End(), prefixEnd), liveBits)
 			}
 			subtree := recordlog.Subtree{First: joined.prefix.End(), Level: record.ReadUint8(), Root: proof.ReadHash(record)}

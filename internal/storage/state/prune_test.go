@@ -366,7 +366,7 @@ func FuzzServeHistory(f *testing.F) {
 	f.Fuzz(func(t *testing.T, request []byte) {
 		_, err := complete.ServeHistory(slices.Concat(root[:], []byte{50}, request))
 		require.NotErrorIs(t, err, state.ErrCorrupt)
-		require.NotErrorIs(t, complete.ExportSegment(io.Discard, request), state.ErrCorrupt)
+		require.NotErrorIs(t, complete.Export(t.Context(), io.Discard, state.ExportSegment, request), state.ErrCorrupt)
 	})
 }
 

@@ -3,7 +3,6 @@ package state
 import (
 	"errors"
 	"fmt"
-	"io"
 	"sort"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
@@ -99,15 +98,15 @@ func (request PatchRequest) getEndIndex() uint64 {
 	return min(request.FirstIndex+recordlog.GroupLength, request.VersionCount)
 }
 
-// ExportPatch returns what another node's Repair needs: each record of the group as bytes, then the
+// exportPatch returns what another node's Repair needs: each record of the group as bytes, then the
 // subtree roots before and after the group.
-func (store *Store) ExportPatch(request PatchRequest) (patch []byte, err error) {
+func (store *Store) exportPatch(request PatchRequest) (patch []byte, err error) {
 	if request.Table == ResultLog {
 		return store.exportResultPatch(request.FirstIndex)
 	}
 	counts := store.Snapshot().getCounts(request.Table)
 	if request.FirstIndex >= request.VersionCount || request.VersionCount > counts.versionCount {
-		return nil, fmt.Errorf("patch %+v is outside the table's %d versions", request, counts.versionCount)
+		return nil, fmt.Errorf("patch %+v is outside the table's %d versions: %w", request, counts.versionCount, ErrHeightNotApplied)
 	}
 	reader := counts.table.newVersionReader()
 	for index := request.FirstIndex; index < request.getEndIndex(); index++ {
@@ -147,15 +146,6 @@ func decodePatch(patch []byte, request PatchRequest, root proof.Hash) (before me
 		err = fmt.Errorf("expected version root %s, actual %s", root, whole.Root())
 	}
 	return before, payloads, errors.Join(reader.Err(), err)
-}
-
-// Peer fetches the results of another store's export methods, which the receiver does not trust.
-type Peer interface {
-	FetchPatch(PatchRequest) ([]byte, error)
-	// FetchSegment passes request to Store.ExportSegment, and its output to readEntries.
-	FetchSegment(request []byte, readEntries func(io.Reader) error) error
-	// FetchJoinPlan passes the output of Store.ExportJoinPlan to readPlan.
-	FetchJoinPlan(request PlanRequest, readPlan func(io.Reader) error) error
 }
 
 // Repair restores damaged versions from peer, while the store stays in use. If the error wraps ErrCorrupt,
@@ -251,7 +241,7 @@ func (store *Store) repairGroup(log *recordlog.Log, id table.ID, firstIndex uint
 	// Unsealing gives up a missing object, which may still return. So the peer must have all of its records.
 	for _, lostIndex := range log.ListLostGroups(start.RecordBytes, payloadBytes) {
 		request, _ := store.FindSealedGroup(id, proof.VersionIndex(lostIndex))
-		if _, err := peer.FetchPatch(request); err != nil {
+		if _, err := fetchPatch(peer, request); err != nil {
 			return fmt.Errorf("fetch index=%d of a damaged archive object: %w", lostIndex, err)
 		}
 	}
@@ -268,7 +258,7 @@ func (target *tableStore) fetchGroup(firstIndex uint64, peer Peer) (before merkl
 	summary := target.summary
 	target.store.writeMutex.Unlock()
 	request := PatchRequest{Table: target.id, FirstIndex: firstIndex, VersionCount: summary.VersionCount}
-	patch, err := peer.FetchPatch(request)
+	patch, err := fetchPatch(peer, request)
 	if err != nil {
 		return before, nil, err
 	}

@@ -136,7 +136,7 @@ func (store *Store) decodeResultPatch(firstIndex uint64, patch []byte) (payloads
 // fetchResultGroup is the groupFetcher of ResultLog.
 func (store *Store) fetchResultGroup(firstIndex uint64, peer Peer) (before merkle.Frontier, records []recordlog.Record, _ error) {
 	request, _ := store.FindSealedGroup(ResultLog, proof.VersionIndex(firstIndex))
-	patch, err := peer.FetchPatch(request)
+	patch, err := fetchPatch(peer, request)
 	if err != nil {
 		return before, nil, err
 	}

@@ -39,14 +39,14 @@ func readIndexes(reader *canon.Reader, first, end uint64) []uint64 {
 	return indexes
 }
 
-// ExportSegment writes the versions of a subtree that request selects, with the tree nodes that prove them.
+// exportSegment writes the versions of a subtree that request selects, with the tree nodes that prove them.
 // A request is a table ID, the subtree's first index and level, and the indexes.
-func (store *Store) ExportSegment(output io.Writer, encodedRequest []byte) error {
+func (store *Store) exportSegment(output io.Writer, encodedRequest []byte) error {
 	request := canon.NewReader(encodedRequest)
 	id, subtree := table.ID(request.ReadUvarint()), recordlog.Subtree{First: request.ReadUvarint(), Level: request.ReadUint8()}
 	counts := store.Snapshot().getCounts(id)
 	if !subtree.IsValid() || subtree.End() > counts.versionCount {
-		return fmt.Errorf("table=%d with %d versions has no segment with first=%d and level=%d", id, counts.versionCount, subtree.First, subtree.Level)
+		return fmt.Errorf("table=%d with %d versions has no segment with first=%d and level=%d: %w", id, counts.versionCount, subtree.First, subtree.Level, ErrHeightNotApplied)
 	}
 	indexes := readIndexes(&request, subtree.First, subtree.End())
 	if err := request.Finish(); err != nil {
@@ -80,7 +80,7 @@ func (store *Store) fetchSegment(id table.ID, selection recordlog.Selection, pee
 
 func requestSegment(id table.ID, selection recordlog.Selection, peer Peer, readEntries func(io.Reader) error) error {
 	request := append(canon.AppendUvarint(canon.AppendUvarint(nil, id), selection.First), selection.Level)
-	err := peer.FetchSegment(appendIndexes(request, selection.Indexes, selection.First), readEntries)
+	err := peer.Fetch(ExportSegment, appendIndexes(request, selection.Indexes, selection.First), readEntries)
 	if errors.Is(err, ErrCorrupt) {
 		return fmt.Errorf("%w: %s", ErrUnauthentic, err.Error())
 	}

@@ -77,7 +77,7 @@ type Options struct {
 	MaxLocalBytes uint64
 	// BaseRunRole needs Archive before the first call that builds or adopts a run.
 	BaseRunRole BaseRunRole
-	// FetchRunFrames, if set, reaches BaseRuns.ExportFrames at other parties. OnRunDamage receives the cause of each repair that needs it.
+	// FetchRunFrames, if set, reaches ExportRunFrames at other parties. OnRunDamage receives the cause of each repair that needs it.
 	FetchRunFrames baserun.FetchFunc
 	OnRunDamage    func(error)
 	// History reaches Store.ServeHistory of a store that is not pruned.
@@ -122,6 +122,7 @@ type Store struct {
 	witnesses  witnessState
 
 	pruneMutex          notify.Mutex // Serializes pruning and repairs, which wait for peers. It is taken before syncMutex.
+	planMutex           sync.Mutex   // Held during the export of a join plan, which can take as much memory as a table's bitmap.
 	offloader           offloader
 	remoteRecords       readthrough.RecordCache
 	substitutes         recent.Cache[SealedRecord]

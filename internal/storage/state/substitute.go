@@ -56,7 +56,7 @@ func (store *Store) FindSealedGroup(id table.ID, index proof.VersionIndex) (requ
 	return request, uint64(index) < request.VersionCount
 }
 
-// decodeSealedPatch authenticates another store's ExportPatch for a result of FindSealedGroup, without reading the archive.
+// decodeSealedPatch authenticates another store's exportPatch for a result of FindSealedGroup, without reading the archive.
 func (store *Store) decodeSealedPatch(request PatchRequest, patch []byte) (payloads [][]byte, _ error) {
 	if request.Table == ResultLog {
 		return store.decodeResultPatch(request.FirstIndex, patch)
@@ -72,7 +72,7 @@ func (store *Store) decodeSealedPatch(request PatchRequest, patch []byte) (paylo
 }
 
 // AddSubstitutes lets the next reads of a sealed group succeed without the archive. It takes a result of FindSealedGroup
-// and an untrusted result of ExportPatch.
+// and an untrusted result of exportPatch.
 func (store *Store) AddSubstitutes(request PatchRequest, patch []byte) error {
 	payloads, err := store.decodeSealedPatch(request, patch)
 	for ordinal, payload := range payloads {

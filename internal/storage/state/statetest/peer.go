@@ -2,7 +2,6 @@ package statetest
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"testing"
 
@@ -45,33 +44,17 @@ type Peer struct {
 
 func (peer Peer) String() string { return "test peer" }
 
-func (peer Peer) editResponse(response []byte) []byte {
-	if peer.Edit == nil {
-		return response
+// Fetch implements state.Peer.
+func (peer Peer) Fetch(kind state.ExportKind, request []byte, readResponse func(io.Reader) error) error {
+	var response []byte
+	err := state.LocalPeer{Store: peer.Store}.Fetch(kind, request, func(stream io.Reader) (err error) {
+		response, err = io.ReadAll(stream)
+		return err
+	})
+	if err != nil {
+		return err
+	} else if peer.Edit != nil {
+		response = peer.Edit(response)
 	}
-	return peer.Edit(response)
-}
-
-// FetchPatch implements state.Peer.
-func (peer Peer) FetchPatch(request state.PatchRequest) ([]byte, error) {
-	patch, err := peer.Store.ExportPatch(request)
-	return peer.editResponse(patch), err
-}
-
-func (peer Peer) transferStream(write func(io.Writer) error, read func(io.Reader) error) error {
-	var response bytes.Buffer
-	if err := write(&response); err != nil {
-		return errors.New(err.Error()) // As over a network, only the text arrives.
-	}
-	return read(bytes.NewReader(peer.editResponse(response.Bytes())))
-}
-
-// FetchSegment implements state.Peer.
-func (peer Peer) FetchSegment(request []byte, readEntries func(io.Reader) error) error {
-	return peer.transferStream(func(output io.Writer) error { return peer.Store.ExportSegment(output, request) }, readEntries)
-}
-
-// FetchJoinPlan implements state.Peer.
-func (peer Peer) FetchJoinPlan(request state.PlanRequest, readPlan func(io.Reader) error) error {
-	return peer.transferStream(func(output io.Writer) error { return peer.Store.ExportJoinPlan(output, request) }, readPlan)
+	return readResponse(bytes.NewReader(response))
 }
