@@ -34,7 +34,8 @@ type baseNetwork struct {
 	archiveDirectory string
 	baseCount        int
 	// early is the receipt of a transaction whose batch and result are sealed.
-	early *proof.Receipt
+	early             *proof.Receipt
+	historicalAnswers []string
 }
 
 func (c *consortium) configureArchive(name, directory string) {
@@ -43,10 +44,10 @@ func (c *consortium) configureArchive(name, directory string) {
 	require.NoError(c.t, nodeconfig.Write(c.getConfigPath(name), config))
 }
 
-// foundBaseNetwork gives each party a directory of its name in archiveDirectory.
-func foundBaseNetwork(t *testing.T, parties ...string) *baseNetwork {
+// foundBaseNetwork founds the party farm, whose archive is the directory of that name in archiveDirectory.
+func foundBaseNetwork(t *testing.T) *baseNetwork {
 	n := &baseNetwork{archiveDirectory: t.TempDir()}
-	n.consortium = foundWithSettings(t, parties, []string{"log1"}, func(c *consortium, name string) {
+	n.consortium = foundWithSettings(t, []string{"farm"}, []string{"log1"}, func(c *consortium, name string) {
 		if party, _, isPartyNode := strings.Cut(name, "-"); isPartyNode {
 			c.configureArchive(name, filepath.Join(n.archiveDirectory, party))
 		}
@@ -81,6 +82,8 @@ func foundBaseNetwork(t *testing.T, parties ...string) *baseNetwork {
 	sealedHeight := n.commit(firstReplica)
 	n.addBases(2)
 	n.waitForMetric("farm-verifier", "inventory_height", float64(sealedHeight))
+	n.waitForBaseRuns()
+	n.historicalAnswers = n.listHistoricalAnswers(firstReplica)
 	return n
 }
 
@@ -171,7 +174,14 @@ func (n *baseNetwork) listHistoricalAnswers(name string) (answers []string) {
 func (n *baseNetwork) requireProofs(verifierName string) {
 	prove := func(arguments ...string) *claim.RowsDocument {
 		path, config := filepath.Join(n.t.TempDir(), "proof.json"), n.loadConfig(verifierName).HTTP
-		n.runAudit(append([]string{"prove", "--url", "http://" + config.Listen, "--token", n.readFile(config.TokenFile), "--table", "trade.tickets", "--output", path}, arguments...)...)
+		arguments = append(arguments, "--genesis", n.getGenesisPath(), "--url", "http://"+config.Listen, "--token", n.readFile(config.TokenFile), "--table", "trade.tickets", "--output", path)
+		clustertest.WaitUntil(n.t, func() error { // The verifier may still be building a run that is in effect.
+			if result := clustertest.RunCommand(n.t, "vinterdb-audit", append([]string{"prove"}, arguments...)...); result.ExitCode != 0 {
+				require.Contains(n.t, result.Stderr, "has not built the base run")
+				return errors.New(result.Stderr)
+			}
+			return nil
+		})
 		document, err := proof.ParseDocument[claim.RowsDocument]([]byte(n.readFile(path)))
 		require.NoError(n.t, err)
 		return document
@@ -191,69 +201,77 @@ func (n *baseNetwork) requireSignaturesFrom(replicaName string, firstHeight, las
 	require.Equal(n.t, fmt.Sprint(firstHeight, " 1 1"), actual)
 }
 
-func (n *baseNetwork) requireJoinFromBase(name string) {
-	log := n.readFile(n.getPath(name, name+".log"))
-	require.Regexp(n.t, `"base_run_count":[1-9]`, log)
-	require.NotRegexp(n.t, "from height 1|copying all", log)
-}
-
-func TestReplacedVerifierJoinsFromItsInventory(t *testing.T) {
-	t.Parallel()
-	const verifier = "farm-verifier"
-	n := foundBaseNetwork(t, "farm", "mill", "port")
-	expected := n.listHistoricalAnswers(firstReplica)
-
-	// The quorum continues without the verifier, which must then sign what its party has missed.
-	n.replaceDisk(verifier)
-	n.addBases(2)
-	missedHeight := n.commit(firstReplica)
-	n.waitForStatus("mill-verifier", func(status httpapi.Status) bool { return status.QuorumHeight >= missedHeight })
-	stopLoad := n.startLoad()
-	n.startNodes(verifier)
-	stopLoad()
-	n.requireJoinFromBase(verifier)
-	require.FileExists(t, filepath.Join(n.loadConfig(verifier).DataDirectory, "ledger", "adopted"))
-	n.requireSignaturesFrom(firstReplica, 1, missedHeight)
-	require.Equal(t, expected, n.listHistoricalAnswers(firstReplica))
-
-	// Its runs form the quorum with one other party, also after a crash.
-	n.stopNodes(syscall.SIGKILL, "port-verifier", verifier)
-	n.startNodes(verifier)
-	n.addBases(2)
-	n.waitForBaseRuns()
-	n.requireProofs(verifier)
-}
-
-func TestAdmittedPartyJoinsFromASharedArchive(t *testing.T) {
-	t.Parallel()
-	const verifier, replica = "yard-verifier", "yard-replica1"
-	n := foundBaseNetwork(t, "farm")
-	expected := n.listHistoricalAnswers(firstReplica)
-	n.waitForBaseRuns()
-	descriptor := n.initParty("yard", 1)
+// admitParty gives the party the archive of archiveOwner, and calls beforeStart between its admission and the start of its nodes.
+func (n *baseNetwork) admitParty(party, archiveOwner string, approvers []string, beforeStart func()) (admissionHeight proof.Height) {
+	descriptor, verifier, replica := n.initParty(party, 1), party+"-verifier", party+"-replica1"
 	for _, name := range []string{verifier, replica} {
-		n.configureArchive(name, filepath.Join(n.archiveDirectory, "farm"))
+		n.configureArchive(name, filepath.Join(n.archiveDirectory, archiveOwner))
 	}
-	stopLoad := n.startLoad()
-	copies := n.collectApprovals(firstReplica, []string{"farm"}, "admit", descriptor)
-	admissionHeight := n.submitProposal(firstReplica, copies)
+	copies := n.collectApprovals(firstReplica, approvers, "admit", descriptor)
+	admissionHeight = n.submitProposal(firstReplica, copies)
+	beforeStart()
 	n.joinNetwork(descriptor, copies)
-	stopLoad(replica)
-	n.requireJoinFromBase(verifier)
-	require.FileExists(t, filepath.Join(n.loadConfig(verifier).DataDirectory, "ledger", "adopted"))
-	require.Equal(t, expected, n.listHistoricalAnswers(replica))
-	n.addBases(2)
-	n.waitForBaseRuns()
-	n.requireProofs(verifier)
+	n.requireJoinedVerifier(party, admissionHeight+1)
+	return admissionHeight
+}
 
-	// The new verifier's own inventory serves its replacement.
-	n.waitForMetric(verifier, "inventory_height", float64(admissionHeight))
-	n.replaceDisk(verifier)
-	n.startNodes(verifier)
+// requireJoinedVerifier checks a verifier that has just joined, and must have signed from firstHeight on.
+func (n *baseNetwork) requireJoinedVerifier(party string, firstHeight proof.Height) {
+	verifier, replica := party+"-verifier", party+"-replica1"
 	lastHeight := n.commit(replica)
 	n.requireHealthy(lastHeight - 1)
-	n.requireJoinFromBase(verifier)
-	n.requireSignaturesFrom(replica, admissionHeight+1, lastHeight)
-	require.Equal(t, expected, n.listHistoricalAnswers(replica))
+	log := n.readFile(n.getPath(verifier, verifier+".log"))
+	require.Contains(n.t, log, "joined from the base")
+	require.Contains(n.t, log, "rebuilt the key index from its outline")
+	require.FileExists(n.t, filepath.Join(n.loadConfig(verifier).DataDirectory, "ledger", "adopted"))
+	n.requireSignaturesFrom(replica, firstHeight, lastHeight)
+	require.Equal(n.t, n.historicalAnswers, n.listHistoricalAnswers(replica))
 	n.requireProofs(verifier)
+}
+
+// advanceQuorum adds bases that a quorum signs without the verifiers that are down.
+func (n *baseNetwork) advanceQuorum() {
+	n.addBases(2)
+	height := n.commit(firstReplica)
+	n.waitForStatus("yard-verifier", func(status httpapi.Status) bool { return status.QuorumHeight >= height })
+}
+
+func TestPartiesAndVerifiersJoinFromABase(t *testing.T) {
+	t.Parallel()
+	n := foundBaseNetwork(t)
+	stopLoad := n.startLoad()
+	yardHeight := n.admitParty("yard", "farm", []string{"farm"}, func() {})
+	n.addBases(2)
+	n.waitForBaseRuns()
+	stopLoad("yard-replica1")
+
+	// This party has an empty archive, and starts late.
+	n.admitParty("port", "port", []string{"farm", "yard"}, n.advanceQuorum)
+	clustertest.WaitUntil(t, func() error {
+		if paths, _ := filepath.Glob(filepath.Join(n.archiveDirectory, "port", "pending-*")); len(paths) > 0 {
+			return errors.New("the copy has not finished")
+		}
+		return nil
+	})
+
+	n.replaceDisk("farm-verifier")
+	n.advanceQuorum()
+	n.startNodes("farm-verifier")
+	n.requireJoinedVerifier("farm", 1)
+	require.Contains(t, n.readFile(n.getPath("farm", "farm-verifier.log")), "fetched the party's inventory")
+
+	// The inventory of a verifier that has joined serves its replacement.
+	n.waitForMetric("yard-verifier", "inventory_height", float64(yardHeight))
+	n.replaceDisk("yard-verifier")
+	n.replaceDisk("yard-replica1")
+	n.startNodes("yard-verifier")
+	n.startNodes("yard-replica1")
+	n.requireJoinedVerifier("yard", yardHeight+1)
+
+	// Alone, and without its caches, the party with the copied archive still has all history.
+	n.stopNodes(syscall.SIGKILL, firstReplica, "farm-replica2", "farm-verifier", "yard-replica1", "yard-verifier", "port-replica1")
+	n.stopNodes(syscall.SIGTERM, "port-verifier")
+	n.startNodes("port-verifier", "port-replica1")
+	require.Equal(t, n.historicalAnswers, n.listHistoricalAnswers("port-replica1"))
+	n.requireProofs("port-verifier")
 }

@@ -82,7 +82,7 @@ func (partyNode *Node) ServeInventories(findOffer func(peer proof.Node) (*Invent
 
 func (partyNode *Node) writeOfferedInventory(ctx context.Context, output io.Writer, offer *InventoryOffer) error {
 	if !partyNode.runtime.Archive.IsRemote() || !partyNode.State.CanExportInventory() || keyrun.CountBases(offer.BaseRuns) < 2 {
-		return errors.New("this verifier has no base in an archive that others can share")
+		return errors.New("this verifier has no base in a remote archive")
 	}
 	buffered, height := bufio.NewWriterSize(output, 256<<10), offer.Statement.LastHeight
 	addFile := inventory.NewStreamWriter(buffered)
@@ -106,7 +106,7 @@ func (partyNode *Node) writeOfferedInventory(ctx context.Context, output io.Writ
 	return partyNode.runtime.Archive.WaitForUploads(ctx)
 }
 
-// downloadPeerInventory fills directory from the first verifier whose inventory is valid, and whose objects the node's archive has.
+// downloadPeerInventory fills directory from the first verifier whose inventory is valid.
 func (partyNode *Node) downloadPeerInventory(ctx context.Context, directory string) error {
 	if _, err := verifierclient.FetchJoinPoint(ctx, partyNode.runtime); err != nil { // It asks all at once, which spares a new network the timeouts.
 		return err
@@ -119,7 +119,7 @@ func (partyNode *Node) downloadPeerInventory(ctx context.Context, directory stri
 		if err != nil {
 			return err
 		}
-		return partyNode.verifyPeerInventory(ctx, directory)
+		return partyNode.verifyPeerInventory(ctx, peer, directory)
 	})
 }
 
@@ -140,7 +140,7 @@ func (partyNode *Node) newFileChecker() func(name string, size uint64) error {
 }
 
 // verifyPeerInventory adds the inventory's head. The results are confirmed once the state has joined.
-func (partyNode *Node) verifyPeerInventory(ctx context.Context, directory string) error {
+func (partyNode *Node) verifyPeerInventory(ctx context.Context, peer proof.Node, directory string) error {
 	runtime, fileSystem := partyNode.runtime, partyNode.runtime.FS
 	encoded, err := durable.ReadFile(fileSystem, fileSystem.PathJoin(directory, statementFileName))
 	reader := canon.NewReader(encoded)
@@ -160,6 +160,9 @@ func (partyNode *Node) verifyPeerInventory(ctx context.Context, directory string
 	stored, err := state.ReadInventory(fileSystem, fileSystem.PathJoin(directory, StateDirectoryName))
 	if err == nil {
 		err = stored.Verify(statement.Statement, resultCover, runs)
+	}
+	if err == nil {
+		err = partyNode.markPendingObjects(ctx, peer, directory, stored, statement.LastHeight)
 	}
 	if err == nil {
 		err = stored.CheckRuns(ctx, runtime.Archive)

@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 )
@@ -38,12 +39,19 @@ func (partyNode *Node) hasPath(path string) bool {
 func (partyNode *Node) fetchInventory(ctx context.Context) error {
 	runtime := partyNode.runtime
 	directory := runtime.GetDataPath(unverifiedInventoryName)
-	ownErr := partyNode.downloadOwnInventory(ctx, directory)
+	ownErr := runtime.Archive.LoadPending(ctx)
+	if !errors.Is(ownErr, archive.ErrUnavailable) {
+		ownErr = partyNode.downloadOwnInventory(ctx, directory)
+	}
 	if ownErr == nil {
 		runtime.Logger.Info("fetched the party's inventory")
 		return nil
 	}
+	hadPendingObjects := runtime.Archive.CountPending() > 0
 	if err := partyNode.downloadPeerInventory(ctx, directory); err != nil {
+		if !hadPendingObjects && runtime.Archive.CountPending() > 0 {
+			err = errors.Join(err, runtime.Archive.SetPending(ctx, 0, nil))
+		}
 		return errors.Join(ownErr, err, runtime.RemoveDataPath(unverifiedInventoryName))
 	}
 	runtime.Logger.Info("verified the inventory of another party", "own_inventory", ownErr)

@@ -95,6 +95,7 @@ type Node struct {
 // Open opens the stores in the node's data directory. Nothing advances until Run.
 func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, error) {
 	partyNode := &Node{runtime: runtime, options: options, history: verifierclient.NewHistoryClient(runtime), replayFetchSlots: make(chan struct{}, maxReplayFetches)}
+	partyNode.connectUpstream()
 	server, err := partyNode.openStores(ctx)
 	if err != nil {
 		partyNode.history.Close()
@@ -124,6 +125,7 @@ func Open(ctx context.Context, runtime *node.Runtime, options Options) (*Node, e
 	statesync.Serve(runtime.Endpoint, partyNode.State)
 	if runtime.Self.Role == proof.RoleVerifier {
 		partyNode.servePrefixProofs()
+		partyNode.serveObjects()
 	}
 	partyNode.registerOffloadMetrics()
 	partyNode.replayMeter = newReplayMeter(partyNode)
@@ -189,6 +191,8 @@ func (partyNode *Node) Run(ctx context.Context, onApplied func(*proof.Batch, *re
 		group.Go(func() error { return partyNode.joinIfFarBehind(ctx) })
 	} else if initialLedgerHeight == 0 && partyNode.usesInventory() && partyNode.joinInventory == nil {
 		group.Go(func() error { return partyNode.joinIfInventoryAppears(ctx) })
+	} else if partyNode.usesInventory() && partyNode.joinInventory == nil {
+		group.Go(func() error { return partyNode.copyPendingObjects(ctx) })
 	}
 	if partyNode.Verifier != nil {
 		group.Go(func() error { return partyNode.Verifier.Run(ctx) })

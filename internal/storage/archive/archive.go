@@ -52,6 +52,7 @@ type objectStore interface {
 	readRange(ctx context.Context, name string, offset int64, length int) ([]byte, error)
 	// removeObject succeeds if the object is missing.
 	removeObject(ctx context.Context, name string) error
+	listObjects(ctx context.Context) ([]string, error)
 }
 
 // Options configures New.
@@ -83,6 +84,8 @@ type Archive struct {
 	sealMutex   sync.RWMutex
 	isFailing   atomic.Bool
 	readFailure atomic.Pointer[readFailure]
+	upstream    atomic.Pointer[Upstream]
+	pending     atomic.Pointer[pendingList]
 	readCount   atomic.Uint64
 	silence     silenceMonitor
 	// hasOnlyRemoteFrames is set once Upload has found no local Object. With a URL, none is written.

@@ -141,11 +141,18 @@ func (archive *Archive) PutObject(ctx context.Context, name ObjectName, builder 
 	return err
 }
 
-// HasObject reports whether the archive has any object of that name.
+// HasObject reports whether the archive has any object of that name, or has loaded a list in which it is pending.
 func (archive *Archive) HasObject(ctx context.Context, name ObjectName) (bool, error) {
-	_, err := archive.local.readRange(ctx, string(name), 0, 1)
+	if archive.isPending(string(name)) {
+		return true, nil
+	}
+	return archive.hasStoredObject(ctx, string(name))
+}
+
+func (archive *Archive) hasStoredObject(ctx context.Context, name string) (bool, error) {
+	_, err := archive.local.readRange(ctx, name, 0, 1)
 	if errors.Is(err, fs.ErrNotExist) && archive.remote != nil {
-		if _, err = archive.readWithTimeout(ctx, string(name), 0, 1); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if _, err = archive.readWithTimeout(ctx, name, 0, 1); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return false, newUnavailableError(err)
 		}
 	}
@@ -158,6 +165,9 @@ func (archive *Archive) HasObject(ctx context.Context, name ObjectName) (bool, e
 // RemoveObject deletes an object, if it exists. The caller must know that no node which shares the URL needs it.
 func (archive *Archive) RemoveObject(ctx context.Context, name ObjectName) error {
 	archive.indexes.remove(frameKey{name, 0})
+	if list := archive.pending.Load(); list != nil && list.isListed[string(name)] {
+		list.removedNames.Store(string(name), true)
+	}
 	if err := archive.local.removeObject(ctx, string(name)); err != nil || archive.remote == nil {
 		return err
 	}

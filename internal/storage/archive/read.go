@@ -141,7 +141,7 @@ func (archive *Archive) readRemoteRange(ctx context.Context, name string, offset
 	if markerErr := archive.checkMarker(ctx); markerErr != nil {
 		return nil, markerErr
 	}
-	return nil, newMissingObjectError(name)
+	return archive.readMissingRange(ctx, name, offset, length)
 }
 
 type readResult struct {

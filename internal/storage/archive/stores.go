@@ -87,6 +87,10 @@ func (store directoryStore) readRange(_ context.Context, name string, offset int
 	return data[:length], nil
 }
 
+func (store directoryStore) listObjects(context.Context) ([]string, error) {
+	return store.fileSystem.List(store.directory)
+}
+
 func (store directoryStore) removeObject(_ context.Context, name string) error {
 	if err := store.fileSystem.Remove(store.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -208,4 +212,16 @@ func (store s3Store) removeObject(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	return store.client.RemoveObject(ctx, store.bucket, path.Join(store.prefix, name), minio.RemoveObjectOptions{})
+}
+
+func (store s3Store) listObjects(ctx context.Context) (names []string, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for object := range store.client.ListObjectsIter(ctx, store.bucket, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(store.prefix+"/", "/")}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		names = append(names, path.Base(object.Key))
+	}
+	return names, ctx.Err()
 }

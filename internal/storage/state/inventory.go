@@ -79,11 +79,7 @@ func (store *Store) ExportInventory(addFile inventory.AddFileFunc, runs []keyrun
 // SaveInventoryAt replaces directory with an inventory of the base runs that were in effect at height, from which a copy of the
 // store can start. It requires CanExportInventory.
 func (store *Store) SaveInventoryAt(directory string, height proof.Height) (*Inventory, error) {
-	snapshot, err := store.readCounts(height)
-	if err != nil {
-		return nil, err
-	}
-	runs, err := catalog.ReadRuns(snapshot.GetData)
+	runs, err := store.readRunsInEffect(height)
 	if err != nil || keyrun.CountBases(runs) < 2 {
 		return nil, cmp.Or(err, fmt.Errorf("no base is in effect at height=%d", height))
 	}
@@ -129,6 +125,41 @@ func (store *Store) exportInventory(addFile inventory.AddFileFunc, runs []keyrun
 	return height, addFile.AddBytes(inventoryDescriptionName, inventoryFormat.AppendRecord(nil, description))
 }
 
+// ListJoinedRunObjects returns the objects of the runs from which a party's nodes join at a statement's height: those in effect there, and
+// at the start of its conflict window.
+func (store *Store) ListJoinedRunObjects(ctx context.Context, height proof.Height) (names []string, _ error) {
+	windowBase, err := store.FindWindowBase(height)
+	if err != nil {
+		return nil, err
+	}
+	for _, height := range []proof.Height{height, windowBase} {
+		runs, err := store.readRunsInEffect(height)
+		if err != nil {
+			return nil, err
+		}
+		for _, descriptor := range runs {
+			run, err := store.baseRuns.Open(ctx, descriptor)
+			if errors.Is(err, ErrRunNotBuilt) { // An obsolete run stays for some time.
+				run, err = store.baseRuns.storage.Open(ctx, descriptor)
+			}
+			if err == nil {
+				names = append(names, run.ListObjectNames()...)
+			} else if !errors.Is(err, archive.ErrObjectMissing) {
+				return nil, err
+			}
+		}
+	}
+	return names, nil
+}
+
+func (store *Store) readRunsInEffect(height proof.Height) ([]keyrun.BaseRun, error) {
+	snapshot, err := store.readCounts(height)
+	if err != nil {
+		return nil, err
+	}
+	return catalog.ReadRuns(snapshot.GetData)
+}
+
 // ReadInventory takes the directory with the files of ExportInventory.
 func ReadInventory(fileSystem vfs.FS, directory string) (*Inventory, error) {
 	encoded, err := inventoryFormat.ReadFile(fileSystem, fileSystem.PathJoin(directory, inventoryDescriptionName))
@@ -165,7 +196,7 @@ func (stored *Inventory) Verify(statement proof.Statement, cover []proof.Hash, r
 func (stored *Inventory) CheckRuns(ctx context.Context, objects *archive.Archive) error {
 	for _, run := range stored.runs {
 		if exists, err := baserun.HasRun(ctx, objects, run); !exists {
-			return cmp.Or(err, fmt.Errorf("this party's archive lacks the base run %s", run.Span))
+			return cmp.Or(err, fmt.Errorf("%w: this party's archive lacks the base run %s", archive.ErrObjectMissing, run.Span))
 		}
 	}
 	return nil

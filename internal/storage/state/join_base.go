@@ -74,11 +74,7 @@ const indexBytesPerRow = 40
 
 // writeBaseRuns starts a plan with the runs in effect at windowBase, and returns their boundary.
 func (store *Store) writeBaseRuns(output io.Writer, windowBase proof.Height) (proof.Height, error) {
-	snapshot, err := store.readCounts(windowBase)
-	if err != nil {
-		return 0, err
-	}
-	runs, err := catalog.ReadRuns(snapshot.GetData)
+	runs, err := store.readRunsInEffect(windowBase)
 	if err != nil {
 		return 0, err
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -167,6 +168,14 @@ func (run *Run) listDataObjects() (objects []*storedObject) {
 		objects = append(objects, &pack.storedObject)
 	}
 	return objects
+}
+
+// ListObjectNames returns the names of all objects of the run.
+func (run *Run) ListObjectNames() (names []string) {
+	for _, object := range slices.Concat(run.listDataObjects(), listDirectoryObjects(run.BaseRun, uint64(len(run.directory))), []*storedObject{newSectionObject(run.BaseRun)}) {
+		names = append(names, string(object.Name))
+	}
+	return names
 }
 
 // Remove deletes a run from the archive and the local directory. It can be repeated after a failure. The objects that a
