@@ -70,6 +70,7 @@ func (source rowSource) ReadVersions(ids []table.ID, firstHeight, lastHeight pro
 	return func(yield func(history.RowVersion, error) bool) {
 		// pending has the next version of each table.
 		var pending []history.RowVersion
+		reader := state.HistoryReader{Store: source.store}
 		for _, id := range ids {
 			version, isFound, err := source.findVersion(id, lastHeight)
 			if err != nil {
@@ -87,7 +88,7 @@ func (source rowSource) ReadVersions(ids []table.ID, firstHeight, lastHeight pro
 			var previous state.Version
 			var err error
 			if newest.HasPrevious {
-				previous, err = source.store.ReadVersion(newest.Table, newest.Previous)
+				previous, err = reader.ReadPrevious(newest.Table, &newest.Version)
 			}
 			newest.OldRow = previous.Row
 			if !yield(newest, err) || err != nil {

@@ -56,16 +56,24 @@ type parallelPipeline struct {
 	// reducer is root, or the consumer of root if the workers also evaluate its expressions.
 	reducer  plan.Node
 	newBatch func(*worker) batch
+	// isAlmostDone is nil, or reports whether the consumer will stop before workers could pay off.
+	isAlmostDone func() bool
 }
 
 // buildPipeline is build for an input whose rows may be computed in parallel.
 func (executor *executor) buildPipeline(input plan.Node, emit func() error) func() error {
-	return executor.buildWithWorkers(parallelPipeline{input, input, func(worker *worker) batch { return executor.newRowBatch(worker, input, emit) }}, emit)
+	return executor.buildLimitedPipeline(input, emit, nil)
+}
+
+// buildLimitedPipeline is buildPipeline with parallelPipeline.isAlmostDone.
+func (executor *executor) buildLimitedPipeline(input plan.Node, emit func() error, isAlmostDone func() bool) func() error {
+	newBatch := func(worker *worker) batch { return executor.newRowBatch(worker, input, emit) }
+	return executor.buildWithWorkers(parallelPipeline{input, input, newBatch, isAlmostDone}, emit)
 }
 
 // buildReducedPipeline is buildPipeline for the input of consumer, which has its own kind of batch.
 func (executor *executor) buildReducedPipeline(consumer plan.Node, emit func() error, newBatch func(*worker) batch) func() error {
-	return executor.buildWithWorkers(parallelPipeline{consumer.GetParts().Inputs[0], consumer, newBatch}, emit)
+	return executor.buildWithWorkers(parallelPipeline{consumer.GetParts().Inputs[0], consumer, newBatch, nil}, emit)
 }
 
 func (executor *executor) buildWithWorkers(pipeline parallelPipeline, emit func() error) func() error {

@@ -82,7 +82,7 @@ func (split rangeSplit) scanInParallel() (isStarted bool, _ error) {
 
 // splitScan calls run if the pipeline of scan can have at least two workers.
 func (scan *scanOperator) splitScan(run func(workerCount int) (isStarted bool, _ error)) (isStarted bool, _ error) {
-	if scan.shared.IsSerial || !scan.pipeline.isSafeFor(scan) {
+	if isAlmostDone := scan.pipeline.isAlmostDone; scan.shared.IsSerial || isAlmostDone != nil && isAlmostDone() || !scan.pipeline.isSafeFor(scan) {
 		return false, nil
 	}
 	workerCount := scanWorkers.acquireWorkers()

@@ -125,7 +125,10 @@ func (executor *executor) evaluateCount(operand *scalar.Expr, minimum uint64, cl
 func (executor *executor) buildLimit(node *plan.Limit, emit func() error) func() error {
 	var start, end, inputCount int
 	stop := new(stopSignal)
-	runInput := executor.buildPipeline(node.Input, func() error {
+	// Each worker would read far beyond the limit, which on cold rows takes a request for each.
+	const minRemainingFactor = 8
+	isAlmostDone := func() bool { return !node.CountsAllRows && end-inputCount < minRemainingFactor*inputCount }
+	runInput := executor.buildLimitedPipeline(node.Input, func() error {
 		inputCount++
 		if inputCount <= start || inputCount > end {
 			return nil
@@ -133,7 +136,7 @@ func (executor *executor) buildLimit(node *plan.Limit, emit func() error) func()
 			return err
 		}
 		return stop
-	})
+	}, isAlmostDone)
 	return func() error {
 		start, end = executor.evaluateRowRange(node, node.RowRange)
 		if err := executor.ctx.Err(); err != nil || start == end && !node.CountsAllRows {

@@ -164,6 +164,14 @@ func (archive *Archive) AddCachedFrame(name ObjectName, frame int, content []byt
 	archive.frames.put(frameKey{name, frame}, content)
 }
 
+// HasFrame reports whether a frame is cached or being loaded, without counting as a use.
+func (archive *Archive) HasFrame(name ObjectName, frame int) bool {
+	key := frameKey{name, frame}
+	shard := archive.frames.lockShard(key)
+	defer shard.mutex.Unlock()
+	return shard.entries[key] != nil || shard.loads[key] != nil
+}
+
 // ForgetFrame removes a frame from the cache.
 func (archive *Archive) ForgetFrame(name ObjectName, frame int) {
 	archive.frames.remove(frameKey{name, frame})

@@ -518,7 +518,43 @@ func TestVersionScanReadsWholeObjects(t *testing.T) {
 	require.Equal(t, rowCount, visitedCount)
 	require.Less(t, shared.readCount.Load(), int64(rowCount/200))
 
+	// The scan requests again what other readers have evicted.
+	store.options.Archive.ClearCache()
+	shared.readCount.Store(0)
+	visitedCount = 0
+	require.NoError(t, scan.VisitRows(0, rowCount, 1, func(key, row []byte) error {
+		if visitedCount == rowCount/4 {
+			store.options.Archive.ClearCache()
+		}
+		return visitRow(key, row)
+	}))
+	require.Less(t, shared.readCount.Load(), int64(rowCount/100))
+
 	store.options.Archive.ClearCache()
 	shared.failsReads.Store(true)
 	require.ErrorIs(t, scan.VisitRows(0, rowCount, 1, visitRow), archive.ErrUnavailable)
+}
+
+func TestHistoryReaderPreloadsColdVersions(t *testing.T) {
+	t.Parallel()
+	const keyCount, versionCount = 256, 160
+	shared := newBucket(t)
+	store := shared.openSealedStore(vfs.NewMem())
+	schema := createTable(t, store.Store)
+	commitBeforeWindow(t, []*state.Store{store.Store}, schema, slices.Repeat(listInserts(schema, keyCount), versionCount))
+	store.evictAll()
+	version, _, err := store.Snapshot().GetVersion(schema.ID, listInserts(schema, 1)[0].Key)
+	require.NoError(t, err)
+	reader, waitCount := state.HistoryReader{Store: store.Store}, 0
+	for ordinal := versionCount - 2; ordinal >= 0; ordinal-- {
+		readCount := shared.readCount.Load()
+		version, err = reader.ReadPrevious(schema.ID, &version.Version)
+		require.NoError(t, err)
+		require.EqualValues(t, ordinal*keyCount, version.Index)
+		if shared.readCount.Load() > readCount {
+			waitCount++
+		}
+	}
+	require.Positive(t, waitCount)
+	require.Less(t, waitCount, versionCount/8)
 }

@@ -3,7 +3,6 @@ package state
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -19,6 +18,7 @@ const (
 	maxLoadingFrames, minRequestFrames = 1024, 16
 	// guessedFrameBytes applies until a request has ended.
 	guessedFrameBytes = 32 << 10
+	minLeadBytes      = 2 << 20
 )
 
 // framePrefetcher caches the archive's frames with the selected versions of a table, with parallel requests, ahead of a reader
@@ -27,19 +27,19 @@ type framePrefetcher struct {
 	table   *tableStore
 	getWord wordSource
 	end     uint64
-	// leadBytes bounds the frames that the reader has not passed.
-	leadBytes int
-	loading   *semaphore.Weighted
+	loading *semaphore.Weighted
 
 	mutex sync.Mutex
+	// leadBytes bounds the frames that the reader has not passed. It halves when they are evicted.
+	leadBytes int
 	// requests has those that the reader has not passed, in order, with frameCount frames. next follows them.
 	requests               []*frameRequest
 	frameCount, frameBytes int
 	next                   uint64
-	isRunning              bool
+	isRunning, hasFailures bool
 }
 
-// frameRequest covers the versions [first, end).
+// frameRequest covers the versions [first, end), which change only while isLoaded is set.
 type frameRequest struct {
 	first, end          uint64
 	isLoaded, hasFailed bool
@@ -60,28 +60,41 @@ func (target *tableStore) getColdEnd() uint64 {
 	return min(target.cold.End(), target.log.GetPrefix().End())
 }
 
-// advance moves the reader to the version at index, and repeats the requests that an outage has failed. It does not block.
+// advance moves the reader to the version at index. It does not block.
 func (prefetcher *framePrefetcher) advance(index uint64) {
 	prefetcher.mutex.Lock()
 	defer prefetcher.mutex.Unlock()
-	if failed := slices.IndexFunc(prefetcher.requests, func(request *frameRequest) bool { return request.hasFailed }); failed >= 0 && !prefetcher.isRunning {
-		prefetcher.next = prefetcher.requests[failed].first
-		prefetcher.dropRequests(prefetcher.requests[failed:])
-		prefetcher.requests = prefetcher.requests[:failed]
-	}
 	for len(prefetcher.requests) > 0 && prefetcher.requests[0].end <= index {
-		prefetcher.dropRequests(prefetcher.requests[:1])
+		prefetcher.frameCount -= prefetcher.requests[0].countFrames()
 		prefetcher.requests = prefetcher.requests[1:]
 	}
+	prefetcher.repeatRequests(index)
 	if prefetcher.next = max(prefetcher.next, index); !prefetcher.isRunning && prefetcher.needsRequest() {
 		prefetcher.isRunning = true
 		go prefetcher.startRequests()
 	}
 }
 
-func (prefetcher *framePrefetcher) dropRequests(requests []*frameRequest) {
+// repeatRequests runs those again that an outage has failed. If other readers have evicted the frame at index, it does so with all, which
+// read only what is missing. The reader would otherwise wait for one frame after another.
+func (prefetcher *framePrefetcher) repeatRequests(index uint64) {
+	requests := prefetcher.requests
+	isEvicted := len(requests) > 0 && requests[0].isLoaded && index >= requests[0].first && !prefetcher.table.cold.IsCached(index)
+	if !isEvicted && !prefetcher.hasFailures {
+		return
+	}
+	if prefetcher.hasFailures = false; isEvicted {
+		prefetcher.frameCount -= requests[0].countFrames()
+		requests[0].first = index
+		prefetcher.frameCount += requests[0].countFrames()
+		prefetcher.leadBytes = max(prefetcher.leadBytes/2, min(prefetcher.leadBytes, minLeadBytes))
+	}
+	repeatedCount := 0
 	for _, request := range requests {
-		prefetcher.frameCount -= request.countFrames()
+		if request.hasFailed || isEvicted && request.isLoaded && repeatedCount*prefetcher.frameBytes < prefetcher.leadBytes {
+			request.isLoaded, request.hasFailed, repeatedCount = false, false, repeatedCount+request.countFrames()
+			go func() { prefetcher.runRequest(request, prefetcher.acquireLoading(request)) }()
+		}
 	}
 }
 
@@ -120,12 +133,7 @@ func (prefetcher *framePrefetcher) startRequests() {
 		}
 		prefetcher.requests, prefetcher.frameCount = append(prefetcher.requests, request), prefetcher.frameCount+request.countFrames()
 		prefetcher.mutex.Unlock()
-		weight := int64(max(request.countFrames(), minRequestFrames))
-		_ = prefetcher.loading.Acquire(context.Background(), weight) // It fails only if the context ends.
-		go func() {
-			defer prefetcher.loading.Release(weight)
-			prefetcher.runRequest(request)
-		}()
+		go prefetcher.runRequest(request, prefetcher.acquireLoading(request))
 		prefetcher.mutex.Lock()
 	}
 	prefetcher.isRunning = false
@@ -154,11 +162,20 @@ func (prefetcher *framePrefetcher) findRequest(first, maxFrameCount uint64) *fra
 	}
 }
 
-func (prefetcher *framePrefetcher) runRequest(request *frameRequest) {
+// acquireLoading waits until request may run, and returns the argument of runRequest.
+func (prefetcher *framePrefetcher) acquireLoading(request *frameRequest) (weight int64) {
+	weight = int64(max(request.countFrames(), minRequestFrames))
+	_ = prefetcher.loading.Acquire(context.Background(), weight) // It fails only if the context ends.
+	return weight
+}
+
+func (prefetcher *framePrefetcher) runRequest(request *frameRequest, weight int64) {
 	frameBytes, err := prefetcher.table.cold.LoadRecords(request.first, request.end)
+	prefetcher.loading.Release(weight)
 	prefetcher.mutex.Lock()
 	defer prefetcher.mutex.Unlock()
 	request.hasFailed = errors.Is(err, archive.ErrUnavailable)
+	prefetcher.hasFailures = prefetcher.hasFailures || request.hasFailed
 	if request.isLoaded = !request.hasFailed; frameBytes > 0 {
 		prefetcher.frameBytes = frameBytes
 	}

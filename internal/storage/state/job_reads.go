@@ -61,7 +61,7 @@ func (writer *Writer) VisitJobRows(job *catalog.Job, span catalog.VersionSpan, l
 	if target == nil {
 		return nil
 	}
-	target.prefetchJob(job, span)
+	prefetcher := target.prefetchJob(job, span)
 	if end > writer.base.VersionCount(job.Table) {
 		if err := writer.applyPendingWrites(target); err != nil {
 			return err
@@ -75,7 +75,7 @@ func (writer *Writer) VisitJobRows(job *catalog.Job, span catalog.VersionSpan, l
 		}
 	}
 	reader := target.newVersionReader()
-	selected := selectedVersions{table: target, getWord: target.bitmap.GetWord, next: uint64(span.Next), end: end}
+	selected := selectedVersions{table: target, getWord: target.bitmap.GetWord, next: uint64(span.Next), end: end, prefetcher: prefetcher}
 	for {
 		index, found, err := selected.findNext()
 		if !found {

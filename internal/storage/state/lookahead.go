@@ -114,8 +114,8 @@ func (group *lookahead) prefetchVersions(log *recordlog.Log) {
 func (iterator *Iterator) preloadEntries(items []overlay.Item) {
 	var scattered []*overlay.Item
 	for index := range items {
-		// A cursor reads consecutive versions ahead by itself, and a past scan may skip a later version.
-		if item := &items[index]; item.Version < iterator.versionCount && (index == 0 || item.Version != items[index-1].Version+1) {
+		// A cursor reads consecutive versions ahead by itself.
+		if item := &items[index]; index == 0 || item.Version != items[index-1].Version+1 {
 			scattered = append(scattered, item)
 		}
 	}
@@ -133,7 +133,7 @@ func (iterator *Iterator) preloadEntries(items []overlay.Item) {
 	_ = runTasks(len(scattered), 1+slotCount, true, func(index int) error {
 		loader := Iterator{
 			entry: scattered[index], reader: target.newVersionReader(), schema: iterator.schema, index: iterator.index,
-			height: iterator.height, versionCount: iterator.versionCount, includesTombstones: iterator.includesTombstones,
+			height: iterator.height, versionCount: iterator.versionCount, includesTombstones: iterator.includesTombstones, pastKeys: iterator.pastKeys,
 		}
 		loader.reader.ctx, loader.reader.cursor.MaxLength = iterator.reader.ctx, maxSpeculativeLength
 		_, _ = loader.resolveEntry()

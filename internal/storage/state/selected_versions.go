@@ -1,6 +1,10 @@
 package state
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/vinterhall/vinterdb/internal/storage/state/coldlog"
+)
 
 // wordSource returns the selection of the 64 versions from 64*wordIndex on. It is safe for concurrent use.
 type wordSource func(wordIndex uint64) (uint64, error)
@@ -23,6 +27,9 @@ type selectedVersions struct {
 	next, end, preloadedEnd uint64
 	// word is what remains of the last word, from next on.
 	word uint64
+	// prefetcher may be nil. It has been advanced to the frame that ends at advancedEnd.
+	prefetcher  *framePrefetcher
+	advancedEnd uint64
 }
 
 // findNext returns false at the end and after an error.
@@ -40,6 +47,10 @@ func (selected *selectedVersions) findNext() (index uint64, found bool, err erro
 	}
 	if selected.next, selected.word = index+1, selected.word>>(skippedCount+1); index >= selected.preloadedEnd {
 		selected.preload(index)
+	}
+	if selected.prefetcher != nil && index >= selected.advancedEnd {
+		selected.advancedEnd = index - index%coldlog.GroupLength + coldlog.GroupLength
+		selected.prefetcher.advance(index)
 	}
 	return index, true, nil
 }

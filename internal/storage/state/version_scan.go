@@ -10,8 +10,8 @@ import (
 
 const (
 	maxScanLeadBytes = 16 << 20
-	// versionsPerAdvance is the distance between the updates of a scan's prefetcher.
-	versionsPerAdvance = 512
+	// versionsPerCheck is the distance between two checks for cancellation.
+	versionsPerCheck = 512
 	// Up to maxMarkingWorkers read versionsPerMarkingTask versions each to find their predecessors.
 	maxMarkingWorkers, versionsPerMarkingTask = 4, 4096
 )
@@ -51,24 +51,20 @@ func (snapshot *Snapshot) NewVersionScan(ctx context.Context, id table.ID, reser
 func (scan *VersionScan) VisitRows(first, end uint64, readerCount int, visit func(key, row []byte) error) error {
 	target := scan.table
 	selected := selectedVersions{table: target, getWord: scan.getWord, next: first, end: min(end, scan.versionCount)}
-	var prefetcher *framePrefetcher
 	if first < target.getColdEnd() {
 		const minReaderCount = 4
-		prefetcher = target.newFramePrefetcher(scan.estimateWord, selected.end, min(maxScanLeadBytes, target.store.options.Archive.GetCacheBytes()/4/max(readerCount, minReaderCount)))
-		defer prefetcher.advance(selected.end)
+		selected.prefetcher = target.newFramePrefetcher(scan.estimateWord, selected.end, min(maxScanLeadBytes, target.store.options.Archive.GetCacheBytes()/4/max(readerCount, minReaderCount)))
+		defer selected.prefetcher.advance(selected.end)
 	}
 	reader := target.newVersionReader()
 	reader.ctx = scan.ctx
-	for nextAdvance := first; ; {
+	for nextCheck := first; ; {
 		index, found, err := selected.findNext()
 		if !found {
 			return err
 		}
-		if index >= nextAdvance {
-			if nextAdvance = index + versionsPerAdvance; prefetcher != nil {
-				prefetcher.advance(index)
-			}
-			if err := scan.ctx.Err(); err != nil { // Tombstones do not reach visit.
+		if index >= nextCheck { // Tombstones do not reach visit.
+			if nextCheck = index + versionsPerCheck; scan.ctx.Err() != nil {
 				return context.Cause(scan.ctx)
 			}
 		}

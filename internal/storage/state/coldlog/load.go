@@ -17,3 +17,9 @@ func (log *Log) LoadRecords(first, end uint64) (frameBytes int, _ error) {
 	}
 	return frameBytes, nil
 }
+
+// IsCached reports whether the frame with the record at index, which must be below End, is cached or being loaded. That is no use of it.
+func (log *Log) IsCached(index uint64) bool {
+	holder := log.findObject(index)
+	return log.options.Archive.HasFrame(holder.Name, holder.findFrame(index))
+}
