@@ -16,3 +16,18 @@ All nodes promise the same rows in the same order, so spilling must not change t
 | Joins | A partitioned join and a sort back into the left input's order; a table on disk that is probed row by row | The table. The join operator, `IN`, common tables and parallel workers need no change, and the left input never goes to disk. A probe costs a page, which is slow once the operating system cannot cache the file |
 | Files | Named ones that a start deletes; one without a name per statement | The latter. The disk monitor counts reservations instead of finding it. Blocks of finished sorts are reused |
 | Encryption | Only with confidential values; always | Always, so that no mistake in the taint analysis can leak |
+
+## Beside MariaDB
+
+MariaDB 10.11.19 had 256 MiB for its sort buffer, temporary tables and join buffer, with hash joins enabled, and this node its default limit, from half of which it spills. Both kept their files in memory, on the same 10 cores at a load average of 57 to 72.
+The table has a 32-character label and an unindexed integer, each with 2.9 million values among 5 million rows, or at most 8,000 among 10,000. The results were equal. The large figures are single runs, and the small ones the mean of 40.
+
+| Query | 10,000 rows, ms: VinterDB | MariaDB | 5 million rows, s (CPU): VinterDB | MariaDB |
+|---|--:|--:|--:|--:|
+| `ORDER BY label`, to the client | 15.1 | 11.4 | 7.2 (6.7) | 7.7 (6.1) |
+| `GROUP BY label` | 7.9 | 9.1 | 11.0 (11.9) | 40.5 (40.2) |
+| `DISTINCT label` | 5.9 | 5.8 | 5.4 (7.4) | 15.4 (15.4) |
+| `COUNT(DISTINCT label)` | 6.6 | 4.5 | 5.4 (7.9) | 13.4 (13.3) |
+| Self-join on the integer | 15.2 | 7.8 | 18.3 (37.6) | 16.2 (15.7) |
+
+The join takes 7.5 µs of CPU time per row, where a partitioned one would read no page per probe. Only its parallel probes keep it near MariaDB. The grouping is serial after its scan, and a third of its CPU time goes to finding and adding groups.

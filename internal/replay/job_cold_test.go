@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
@@ -38,7 +39,7 @@ func TestJobOnRandomKeysReadsWholeObjectsAhead(t *testing.T) {
 	t.Cleanup(objects.Close)
 	ledger := replaytest.New(t, replaytest.Options{
 		State:      state.Options{FS: disk, Archive: objects, MaxLocalBytes: 64 << 20, ChunkBytes: 32 << 10},
-		EditLimits: func(limits *proof.Limits) { limits.ConflictWindowWrites = 600 },
+		EditLimits: func(limits *proof.Limits) { limits.ConflictWindowWrites, limits.BaseMiB = 600, 1 },
 	})
 	schema, ids := ledger.CreateTable(1, newItemSchema("items")), rand.New(rand.NewPCG(1, 2)).Perm(rowCount)
 	for first := 0; first < rowCount; first += rowsPerTransaction {
@@ -68,15 +69,23 @@ func TestJobOnRandomKeysReadsWholeObjectsAhead(t *testing.T) {
 	failsReads.Store(false)
 	require.Eventually(t, func() bool { return ledger.Store.PrefetchJob(job) }, time.Minute, time.Millisecond)
 
-	ledger.CommitWrites(2, schema, updateItem(schema, int64(ids[0]), -1, "updated"), deleteItem(schema, int64(ids[rowCount/2])))
+	ledger.Now = ledger.Now.Add(time.Second)
+	ledger.AppendBatch()
+	require.EqualValues(t, 512, ledger.Store.Snapshot().Catalog().FindJob(position).RowCount, "no node has requested this step")
+
+	ledger.CommitWrites(2, schema, updateItem(schema, int64(ids[1000]), -1, "updated"), deleteItem(schema, int64(ids[rowCount/2])))
 	result := finishAlter(t, ledger, position)
 	require.Equal(t, proof.OutcomeCommitted, result.Code)
 	require.EqualValues(t, rowCount-2, result.RowCount)
+	// Verifiers need a base with the new index, or they derive all its entries again on their local disks.
+	boundary, _, err := catalog.ReadLastBoundary(ledger.Store.Snapshot().GetData)
+	require.NoError(t, err)
+	require.Equal(t, ledger.Store.Height(), boundary.Height)
 	require.Greater(t, readCount.Load(), int64(10))
 	require.Less(t, readCount.Load(), int64(rowCount/400))
 
 	indexed := findSchema(ledger, "items")
 	rows := scanRows(t, ledger.Store.Snapshot(), indexed, indexed.LastIndexID)
 	require.Len(t, rows, rowCount-1)
-	require.Equal(t, table.NewInt(int64(ids[0])), rows[0][0])
+	require.Equal(t, table.NewInt(int64(ids[1000])), rows[0][0])
 }

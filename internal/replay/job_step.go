@@ -32,7 +32,9 @@ const (
 	// versionsPerStepRow versions for each row that it may have, and versionsPerWork of them for a unit of work.
 	maxSharedStepRows                   = 4096
 	versionsPerStepRow, versionsPerWork = 1024, 16
-	// The first step on a table with more than maxUnprefetchedVersions versions visits none, and lasts prefetchTime.
+	// The first step on a table with more than maxUnprefetchedVersions versions visits none, and lasts prefetchTime. A later one has
+	// at most maxUnrequestedStepRows rows unless a node has requested it, so that the prefetched rows outlast a slow archive.
+	maxUnrequestedStepRows  = 512
 	maxUnprefetchedVersions = 1 << 16
 	prefetchTime            = 250 * time.Millisecond
 )
@@ -61,7 +63,7 @@ func (executor *executor) advanceJobs(isRequested bool) error {
 	}
 	job := *slices.MinFunc(jobs, compareStepTimes)
 	executor.beginChanges(job.Position)
-	err := executor.stageStep(&job)
+	err := executor.stageStep(&job, isRequested)
 	if abort := asAbort(err); abort != nil {
 		executor.discardChanges()
 		err = executor.endJob(&job, abort.outcome)
@@ -81,7 +83,7 @@ func (executor *executor) advanceJobs(isRequested bool) error {
 }
 
 // stageStep processes the next rows and updates job, which is a copy.
-func (executor *executor) stageStep(job *catalog.Job) error {
+func (executor *executor) stageStep(job *catalog.Job, isRequested bool) error {
 	if err := executor.checkStorageQuota(job.Party); err != nil {
 		return err
 	}
@@ -94,12 +96,7 @@ func (executor *executor) stageStep(job *catalog.Job) error {
 		}
 	}
 	plan := newJobPlan(executor.catalog.GetSchema(job.Table), job)
-	span, hasSpan := job.GetVersionSpan()
-	readRows := executor.readRowsByKey
-	if hasSpan {
-		readRows = executor.readRowsByVersion
-	}
-	rows, nextCursor, err := readRows(job)
+	rows, next, err := executor.readStepRows(job, isRequested)
 	if err != nil {
 		return err
 	}
@@ -109,9 +106,7 @@ func (executor *executor) stageStep(job *catalog.Job) error {
 	for index, row := range rows {
 		executor.progress.index = index
 		if executor.meter.used >= maxStepWork {
-			if nextCursor = row.Key; hasSpan {
-				nextCursor = catalog.VersionSpan{Next: row.Index, End: span.End}.EncodeCursor()
-			}
+			next = &rows[index]
 			break
 		}
 		changes = append(changes, rowChange{key: row.Key, newRow: row.Data, columns: table.AllColumns})
@@ -124,12 +119,27 @@ func (executor *executor) stageStep(job *catalog.Job) error {
 	if err := executor.indexStepRows(plan, rows[:len(changes)], changes); err != nil {
 		return err
 	}
-	job.Cursor, job.RowCount = nextCursor, job.RowCount+uint64(len(changes))
+	job.RowCount += uint64(len(changes))
 	job.StepTime = executor.header.Timestamp + proof.Timestamp(executor.meter.used/stepWorkPerMicrosecond)
-	if nextCursor != nil {
-		return executor.stageSystemRow(job.EncodeRow())
+	span, hasSpan := job.GetVersionSpan()
+	span.EntryBytes += executor.entries.countMovedBytes()
+	if next == nil {
+		executor.chargeKeyIndexBackfill(job, span)
+		return executor.completeJob(job)
 	}
-	return executor.completeJob(job)
+	if job.Cursor, span.Next = next.Key, next.Index; hasSpan {
+		job.Cursor = span.EncodeCursor()
+	}
+	return executor.stageSystemRow(job.EncodeRow())
+}
+
+// chargeKeyIndexBackfill counts the entries that verifiers would derive from all versions of a large table, up to a base. They keep those
+// on their local disks until a base run has the new index, so without a boundary an idle ledger could fill them.
+func (executor *executor) chargeKeyIndexBackfill(job *catalog.Job, span catalog.VersionSpan) {
+	if span.End > maxUnprefetchedVersions && job.RowCount > 0 && !job.IsRewrite() {
+		baseBytes := uint64(executor.membership.Limits.BaseMiB) << 20
+		executor.storedBytes += min(span.EntryBytes/job.RowCount*min(uint64(span.End), baseBytes), baseBytes)
+	}
 }
 
 // indexStepRows checks the keys of migrated rows and backfills them. In version order the checks come first, so that
@@ -161,19 +171,30 @@ func (executor *executor) indexStepRows(plan *jobPlan, rows []state.Row, changes
 	return executor.backfillIndexes(plan, rows)
 }
 
-// readRowsByVersion returns the next rows, and the cursor after them or nil at the end of the job's span. Tombstones count toward the step's size.
-func (executor *executor) readRowsByVersion(job *catalog.Job) (rows []state.Row, nextCursor []byte, err error) {
-	span, _ := job.GetVersionSpan()
+// readStepRows returns the next rows, and the key or version index after them, or nil at the job's end.
+func (executor *executor) readStepRows(job *catalog.Job, isRequested bool) (rows []state.Row, next *state.Row, err error) {
+	defer executor.reportStall(executor.store.StartStallTimer())
+	span, hasSpan := job.GetVersionSpan()
 	maxRowCount := min(executor.membership.Limits.SchemaStepRows, format.MaxStepRows)
-	if executor.header.TransactionCount > 0 {
+	switch {
+	case !hasSpan:
+		return executor.readRowsByKey(job)
+	case !isRequested && span.End > maxUnprefetchedVersions:
+		maxRowCount = min(maxRowCount, maxUnrequestedStepRows)
+	case executor.header.TransactionCount > 0:
 		maxRowCount = min(maxRowCount, maxSharedStepRows)
 	}
-	next := min(span.Next+proof.VersionIndex(maxRowCount*versionsPerStepRow), span.End)
-	rows = make([]state.Row, 0, min(maxRowCount, int(next-span.Next)))
+	return executor.readRowsByVersion(job, span, maxRowCount)
+}
+
+// readRowsByVersion counts tombstones toward maxRowCount.
+func (executor *executor) readRowsByVersion(job *catalog.Job, span catalog.VersionSpan, maxRowCount int) (rows []state.Row, next *state.Row, err error) {
+	end := min(span.Next+proof.VersionIndex(maxRowCount*versionsPerStepRow), span.End)
+	rows = make([]state.Row, 0, min(maxRowCount, int(end-span.Next)))
 	rowCount, byteCount := 0, 0
-	err = executor.writer.VisitJobRows(job, span, next, func(row state.Row) bool {
+	err = executor.writer.VisitJobRows(job, span, end, func(row state.Row) bool {
 		if rowCount == maxRowCount || byteCount >= maxStepWork {
-			next = row.Index
+			end = row.Index
 			return false
 		}
 		if rowCount, byteCount = rowCount+1, byteCount+len(row.Data); row.Data != nil {
@@ -181,16 +202,15 @@ func (executor *executor) readRowsByVersion(job *catalog.Job) (rows []state.Row,
 		}
 		return true
 	})
-	executor.meter.used += uint64(rowCount*workPerLookup) + uint64(next-span.Next)/versionsPerWork
-	if span.Next = next; next < span.End {
-		nextCursor = span.EncodeCursor()
+	executor.meter.used += uint64(rowCount*workPerLookup) + uint64(end-span.Next)/versionsPerWork
+	if end < span.End {
+		next = &state.Row{Index: end}
 	}
-	return rows, nextCursor, err
+	return rows, next, err
 }
 
-// readRowsByKey returns the next rows, and the key after them or nil at the end of the table. Deleted keys
-// count toward the step's size, because skipping them takes time too.
-func (executor *executor) readRowsByKey(job *catalog.Job) (rows []state.Row, nextKey []byte, err error) {
+// readRowsByKey counts deleted keys toward the step's size, because skipping them takes time too.
+func (executor *executor) readRowsByKey(job *catalog.Job) (rows []state.Row, next *state.Row, err error) {
 	versions := executor.writer.ScanVersions(job.Table, state.Range{Lower: job.Cursor})
 	defer versions.Close()
 	maxKeyCount := executor.membership.Limits.SchemaStepRows
@@ -201,7 +221,7 @@ func (executor *executor) readRowsByKey(job *catalog.Job) (rows []state.Row, nex
 	for keyCount, byteCount := 0, 0; versions.Next(); keyCount++ {
 		row := versions.Row()
 		if keyCount >= maxKeyCount || byteCount >= maxStepWork {
-			return rows, row.Key, nil
+			return rows, new(row), nil
 		}
 		executor.meter.used += workPerLookup
 		byteCount += len(row.Data)

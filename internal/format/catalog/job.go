@@ -2,12 +2,12 @@ package catalog
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
 
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/format"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -36,14 +36,18 @@ type Job struct {
 
 // VersionSpan is the versions [Next, End) that a job in version order has yet to visit. End is the length of the table's log
 // at the first step. A later version is processed by its write.
-type VersionSpan struct{ Next, End proof.VersionIndex }
+type VersionSpan struct {
+	Next, End proof.VersionIndex
+	// EntryBytes is the length of the index entries that the steps so far have derived.
+	EntryBytes uint64
+}
 
 // versionSpanTag starts no primary key.
-const versionSpanTag, versionSpanLength = 0xff, 17
+const versionSpanTag, versionSpanLength = 0xff, 25
 
 // EncodeCursor returns the Cursor of a job.
 func (span VersionSpan) EncodeCursor() []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{versionSpanTag}, uint64(span.Next)), uint64(span.End))
+	return canon.AppendUint64(canon.AppendUint64(canon.AppendUint64([]byte{versionSpanTag}, span.Next), span.End), span.EntryBytes)
 }
 
 // GetVersionSpan decodes Cursor. hasSpan is false before the first step, and for a job in key order.
@@ -51,7 +55,8 @@ func (job *Job) GetVersionSpan() (_ VersionSpan, hasSpan bool) {
 	if len(job.Cursor) != versionSpanLength || job.Cursor[0] != versionSpanTag {
 		return VersionSpan{}, false
 	}
-	return VersionSpan{proof.VersionIndex(binary.BigEndian.Uint64(job.Cursor[1:])), proof.VersionIndex(binary.BigEndian.Uint64(job.Cursor[9:]))}, true
+	reader := canon.NewReader(job.Cursor[1:])
+	return VersionSpan{proof.VersionIndex(reader.ReadUint64()), proof.VersionIndex(reader.ReadUint64()), reader.ReadUint64()}, true
 }
 
 // NewVersion stands for the index of a version that is being written.

@@ -8,7 +8,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// maxJobLeadBytes is about 20 s of the steps that no node requests.
+// maxJobLeadBytes is about a minute of the steps that no node requests.
 const maxJobLeadBytes = 64 << 20
 
 // jobReads prefetches the rows of the schema job that started at position.
