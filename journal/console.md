@@ -74,3 +74,17 @@ secondary index with scattered keys:
 | 100,000 | 21, 0.1 s | 20, 0.2 s | 71, 0.8 s |
 | 1,000,000 | 22, 1.4 s | 22, 1.5 s | 146, 7.1 s |
 | 4,000,000 | 22, 5.8 s | 22, 5.3 s | 198, 29 s |
+
+## Success that was none
+
+A model-run test in Chromium found a green notice above a command that then failed, and old rows under a heading without a warning.
+
+| Fault | Options | Choice |
+|---|---|---|
+| The page guessed which bundles had gaps or extra rows, and knew only of index prefixes | Add each case to the page; or let the verifier report | The verifier runs the arbitrator's check on the finished file, and counts the rows of the proven range that the search excludes. That costs a second verification, and needs no list of cases |
+| "Next page" and a dropped table set **As of**, and later searches inherited it | Unpin the pages; or pin them without the control | A separate parameter. Unpinned pages could repeat or skip rows |
+| A bound such as 99.5 for an integer | Round it up or down by its side; or take the nearest value and filter | The nearest value. No row lies between it and the bound, so the range is a superset on either side, and the exact filter already existed |
+| Stored text such as `<erased 4.0>` got the badge of an erased value | | Cells carry the mark as a flag, as do excerpts |
+| Four receipts that waited for a quorum took the slots of the page that reports a missing quorum | | That page has its own slots |
+
+The bundle's wording is unchanged, because each earlier checker would reject a new version. So a report still has "from (text shown below) to (text shown below)", and does not link a changed primary key.

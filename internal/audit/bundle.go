@@ -18,6 +18,9 @@ const maxBundleHistories = 100
 // maxEarlierVersionCount bounds how far the history of a row reaches back from its disputed version.
 const maxEarlierVersionCount = 20
 
+// ErrLaterChanges is wrapped by an error of BuildBundle that concerns only the changes after the selected height.
+var ErrLaterChanges = errors.New("later changes cannot be included")
+
 // BuildBundle returns a dispute bundle for the rows that query selects. It does not check that query.Grant
 // covers the table.
 func (prover *Prover) BuildBundle(ctx context.Context, trust *proof.Trust, query Query, includesChanges bool) ([]byte, error) {
@@ -39,7 +42,7 @@ func (prover *Prover) BuildBundle(ctx context.Context, trust *proof.Trust, query
 	}
 	switch {
 	case err != nil && lastHeight > rows.Height:
-		return nil, fmt.Errorf("later changes cannot be included: %w", err)
+		return nil, fmt.Errorf("%w: %w", ErrLaterChanges, err)
 	case err != nil && !isRefusal(err): // Otherwise the report says that it omits the authors.
 		return nil, err
 	}

@@ -37,6 +37,7 @@ const ErrorTrailer = "Vinterdb-Error"
 const (
 	maxConcurrentDocuments = 4
 	maxConcurrentStreams   = 2
+	maxConcurrentStatuses  = 4
 	maxQueryBytes          = 64 << 10
 	writeTimeout           = time.Minute
 	writeChunkBytes        = 64 << 10
@@ -140,8 +141,17 @@ func (prover *Prover) serveRequest(target endpoint, stream *responseStream, requ
 // ServeDocument responds with the output or error of write, under the concurrency limit and write
 // timeout of the prover's own documents. write may read the stores: Close cancels and awaits it.
 func (prover *Prover) ServeDocument(response http.ResponseWriter, request *http.Request, contentType string, write func(context.Context, io.Writer) error) {
+	prover.serveInSlot(prover.documentSlots, response, request, contentType, write)
+}
+
+// ServeStatus is ServeDocument with a limit of its own, so that proofs which wait for a quorum do not delay the report of that outage.
+func (prover *Prover) ServeStatus(response http.ResponseWriter, request *http.Request, contentType string, write func(context.Context, io.Writer) error) {
+	prover.serveInSlot(prover.statusSlots, response, request, contentType, write)
+}
+
+func (prover *Prover) serveInSlot(slots chan struct{}, response http.ResponseWriter, request *http.Request, contentType string, write func(context.Context, io.Writer) error) {
 	stream := &responseStream{response: response, contentType: contentType}
-	if err := prover.writeResponse(prover.documentSlots, stream, request, write); err != nil {
+	if err := prover.writeResponse(slots, stream, request, write); err != nil {
 		stream.reportError(err)
 	}
 }

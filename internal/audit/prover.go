@@ -56,10 +56,10 @@ type Prover struct {
 	exportPlans   exportPlanCache
 
 	// Each HTTP request holds requestMutex shared, and one slot of these channels.
-	requestMutex                             sync.RWMutex
-	documentSlots, streamSlots, segmentSlots chan struct{}
-	lifetime                                 context.Context
-	endLifetime                              context.CancelFunc
+	requestMutex                                          sync.RWMutex
+	documentSlots, streamSlots, segmentSlots, statusSlots chan struct{}
+	lifetime                                              context.Context
+	endLifetime                                           context.CancelFunc
 }
 
 // NewProver returns a prover, which must be closed before the stores are.
@@ -70,6 +70,7 @@ func NewProver(source Source) *Prover {
 		source: source, bitmapPool: &bitmapPool{store: source.State},
 		batchRequests: rate.NewLimiter(rate.Every(batchRequestInterval), 1),
 		documentSlots: make(chan struct{}, maxConcurrentDocuments), streamSlots: make(chan struct{}, maxConcurrentStreams), segmentSlots: make(chan struct{}, countExportWorkers()),
+		statusSlots: make(chan struct{}, maxConcurrentStatuses),
 	}
 	prover.lifetime, prover.endLifetime = context.WithCancel(context.Background())
 	return prover

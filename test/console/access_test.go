@@ -49,7 +49,7 @@ func TestAPIEnforcesScopesTableLimitsAndExpiry(t *testing.T) {
 	expiring := network.issueToken("expiring", 5*time.Second, httpapi.ScopeAudit)
 	limited, statusOnly := network.issueToken("limited", time.Hour, httpapi.ScopeAudit, "trade.offers"), network.issueToken("monitor", time.Hour, httpapi.ScopeStatus)
 
-	for _, path := range []string{"tables", "rows", "timeline", "activity", "transaction", "receipt", "bundle"} {
+	for _, path := range []string{"tables", "rows", "row", "timeline", "activity", "transaction", "receipt", "bundle"} {
 		network.requireStatus(http.StatusUnauthorized, "", path)
 		network.requireStatus(http.StatusForbidden, statusOnly, path)
 	}
@@ -96,6 +96,8 @@ func TestLoginFollowsTokenUntilRevocation(t *testing.T) {
 	network := startNetwork(t)
 	network.executeSQL("party1", "CREATE TABLE offers (id VARCHAR(100) PRIMARY KEY)", "INSERT INTO offers VALUES ('"+markupText+"')")
 	page := openPage(t, network.GetNode(verifierName).HTTPURL+console.Path)
+	page.submitToken("  ")
+	page.waitForText("Paste a token")
 	page.submitToken("wrong")
 	page.waitForText("unknown, expired or revoked")
 	page.saveScreenshot("login")
@@ -118,4 +120,7 @@ func TestLoginFollowsTokenUntilRevocation(t *testing.T) {
 	page.clickLabel("Tables")
 	page.waitForText("unknown, expired or revoked")
 	require.NotContains(t, page.getText(), markupText)
+
+	page.submitToken(network.issueToken("monitor", time.Hour, httpapi.ScopeStatus))
+	page.waitForText("needs a token with the scope audit", "Parties and nodes")
 }

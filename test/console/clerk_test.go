@@ -31,7 +31,7 @@ func TestClerkFindsAndProvesContractOfDroppedTable(t *testing.T) {
 	network.executeSQL("party2", "UPDATE contracts SET price = 48 WHERE id = 77")
 	page := network.openConsole()
 	page.openRoute("tables")
-	page.waitForText("Table renamedto trade.notes\tparty1", "Table emptied or rewritten\tparty1")
+	page.waitForText("Table renamedto trade.notes\tparty1", "Table emptied\tparty1")
 	page.setControl("rows", "match")
 	page.setControl("equal", "birch mill")
 	evaluateScript[bool](page, `document.querySelector("[name=index]").focus(), true`)

@@ -51,6 +51,14 @@ func (network *network) executeSQL(party string, statements ...string) *proof.Re
 	return network.waitForLastReceipt(conn)
 }
 
+// castVote runs a statement that needs the vote of another party.
+func (network *network) castVote(party, statement string) *proof.Receipt {
+	conn := network.Dial(party+"-replica1", sqlclient.Options{})
+	_, err := conn.Exec(statement)
+	require.EqualValues(network.t, 1644, sqlclient.GetErrorNumber(err), err)
+	return network.waitForLastReceipt(conn)
+}
+
 // waitForLastReceipt returns the last receipt of conn once the replicas and the console's verifier have applied it.
 func (network *network) waitForLastReceipt(conn *sqlclient.Conn) *proof.Receipt {
 	content, err := conn.QueryText("SELECT LAST_RECEIPT()")

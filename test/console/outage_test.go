@@ -81,11 +81,21 @@ func TestVerifierReportsArchiveOutage(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, refusal.StatusCode)
 	network.requireStatus(http.StatusServiceUnavailable, verifier.Token, fmt.Sprint("transaction?position=", early.Position))
 
+	network.WaitForStatus(verifierName, func(status httpapi.Status) bool { return status.IsArchiveFailing })
 	page := network.openConsole()
 	page.openRoute("network?window=600")
 	page.waitForText("Parties and nodes", "This verifier cannot read older batches", "unknown over the period")
 	require.NotContains(t, page.getText(), "Proofs are available")
 	page.saveScreenshot("archive-outage")
+	for _, route := range []string{"network?window=60", "transaction?position=999999", "disputes"} {
+		page.openRoute(route)
+		page.waitForText("This verifier's archive is unavailable")
+	}
+	other := network.GetNode("party3-verifier")
+	require.Contains(t, clustertest.RunCommand(t, "vinterdb", "status", "--url", verifier.HTTPURL, "--token", verifier.Token).Stdout, "the archive is unavailable")
+	otherPage := openPage(t, other.HTTPURL)
+	otherPage.submitToken(other.Token)
+	otherPage.waitForText("Without their archive: " + verifierName)
 }
 
 func TestUnknownCountersignedHeightIsNotZero(t *testing.T) {

@@ -94,7 +94,7 @@ func TestUserTracesRowAndDownloadsBundle(t *testing.T) {
 	page.setControl("index", "by_ask:1")
 	page.setControl("from", "ten")
 	page.clickLabel("Download bundle")
-	page.waitForText(`key value "ten"`)
+	page.waitForText(`value "ten" for column "ask"`)
 	page.setControl("from", "4000")
 	page.setControl("state", "time")
 	page.setControl("time", disputedTime.In(zone).Format("2006-01-02T15:04:05.000000"))
@@ -151,7 +151,7 @@ func TestNetworkPageShowsLoadOutagesAndAlarms(t *testing.T) {
 	branch, err := service.GetMainBranch().Drop(created.Position)
 	require.NoError(t, err)
 	service.Show(branch)
-	page.waitForText("An integrity alarm is active", "Writes may have stopped for party1")
+	page.waitForText("An integrity alarm is active", "Writes may have stopped for party1", "With an alarm: party1-", "Stale or unreachable: ")
 	network.requireVerified(page.downloadFile("Download evidence", "evidence-*.json"), "authentic evidence of misbehavior (fork)")
 	page.saveScreenshot("alarm")
 

@@ -41,13 +41,27 @@ func TestSearchSelectsTheSameRowsAsSQL(t *testing.T) {
 		"index=daily&from=2027-01-06&to=2027-01-06&to=5":        "DATE(created_at) = '2027-01-06' AND n <= 5",
 		"index=n&to=6":  "n <= 6",
 		"column=n&to=6": "n <= 6",
-		"column=name&from=BIRCH+LOG&to=BIRCH+LOG":        "name = 'BIRCH LOG'",
-		"index=n&from=%5CN&to=%5CN":                      "n IS NULL",
-		"index=kind&from=1&to=1&to=6":                    "kind = 1 AND n <= 6",
-		"index=created_at&from=2027-01-06&to=2027-01-06": "DATE(created_at) = '2027-01-06'",
-		"index=created_at&to=2027-01-06+00:00:00":        "created_at <= '2027-01-06'",
+		"column=name&from=BIRCH+LOG&to=BIRCH+LOG":                "name = 'BIRCH LOG'",
+		"index=n&from=%5CN&to=%5CN":                              "n IS NULL",
+		"index=kind&from=1&to=1&to=6":                            "kind = 1 AND n <= 6",
+		"index=created_at&from=2027-01-06&to=2027-01-06":         "DATE(created_at) = '2027-01-06'",
+		"index=created_at&to=2027-01-06+00:00:00":                "created_at <= '2027-01-06'",
+		"index=created_at&from=2027-1-6&to=2027-1-6":             "DATE(created_at) = '2027-01-06'",
+		"index=created_at&from=2027-01-06+14:05":                 "created_at >= '2027-01-06 14:05'",
+		"index=created_at&to=2027-01-06+01:00:00%2B01:00":        "created_at <= '2027-01-06 01:00:00+01:00'",
+		"index=created_at&to=2027-01-05+23:59:59.9999":           "created_at <= '2027-01-05 23:59:59.9999'",
+		"index=created_at&from=2027-01-05+23:59:59.9991":         "created_at >= '2027-01-05 23:59:59.9991'",
+		"index=n&from=6.4&to=7.5":                                "n BETWEEN 6.4 AND 7.5",
+		"index=n&from=6.5&to=6.5":                                "n = 6.5",
+		"index=kind&from=1&to=1&to=6.5":                          "kind = 1 AND n <= 6.5",
+		"index=kind&from=1&to=1&from=9999999999":                 "kind = 1 AND n >= 9999999999",
+		"index=n&from=-9999999999":                               "n >= -9999999999",
+		"index=n&to=-9999999999":                                 "n <= -9999999999",
+		"index=n&to=9999999999":                                  "n <= 9999999999",
+		"column=n&from=9999999999":                               "n >= 9999999999",
+		"index=name&to=birch+log+that+is+longer+than+the+column": "name <= 'birch log that is longer than the column'",
 	} {
-		expected, err := conn.QueryText("SELECT GROUP_CONCAT(id ORDER BY id) FROM parts WHERE " + condition)
+		expected, err := conn.QueryText("SELECT COALESCE(GROUP_CONCAT(id ORDER BY id), '') FROM parts WHERE " + condition)
 		require.NoError(t, err)
 		require.Equal(t, expected, network.listRowIDs("table=trade.parts&"+query), condition)
 	}
@@ -66,14 +80,14 @@ func TestSearchSelectsTheSameRowsAsSQL(t *testing.T) {
 	network.requireVerified(page.downloadFile("Download bundle", "dispute-*.html"), "exactly 2 rows")
 	page.openRoute("disputes?table=trade.parts&index=name&from=birch+veneer&to=birch+veneer")
 	page.clickLabel("Download bundle")
-	page.waitForText("only the first 5 characters of name", "confirms the ledger, not consent to a row")
+	page.waitForText("2 of its 3 do not match", "confirms the ledger, not consent to a row")
 }
 
 func TestSearchFollowsCollationAndMemberText(t *testing.T) {
 	network := startNetwork(t)
 	network.executeSQL("party1", "CREATE TABLE lots (id INT PRIMARY KEY, name TEXT, size ENUM('small', 'medium', 'large'), weight JSON, KEY (size))",
 		"INSERT INTO lots VALUES (1, 'Öberg', 'small', '10'), (2, 'Berg', 'large', '9'), (3, NULL, NULL, NULL)")
-	for query, expected := range map[string]string{"text=oberg": "1", "index=size&from=small": "1", "column=size&to=medium": "2"} {
+	for query, expected := range map[string]string{"text=oberg": "1", "index=size&from=small": "1", "column=size&to=medium": "2", "index=size&from=n": "1"} {
 		require.Equal(t, expected, network.listRowIDs("table=trade.lots&"+query), query)
 	}
 	for _, query := range []string{"sort=weight", "column=weight&from=10.0"} {

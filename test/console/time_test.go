@@ -80,6 +80,11 @@ func TestPausedVerifiersAreReported(t *testing.T) {
 	require.NoError(t, network.SignalNodes(syscall.SIGCONT, "party2-verifier"))
 	network.requireVerified(page.downloadFile("Download bundle", "dispute-*.html"), "55055")
 
+	require.NoError(t, network.SignalNodes(syscall.SIGSTOP, verifierName))
+	page.clickLabel("Download bundle")
+	page.waitForText("Waiting for the verifier")
+	require.NoError(t, network.SignalNodes(syscall.SIGCONT, verifierName))
+
 	page.openRoute("network")
 	require.NoError(t, network.SignalNodes(syscall.SIGSTOP, verifierName))
 	page.waitForText("The figures below are out of date")

@@ -42,7 +42,7 @@ func TestTimelineShowsSchemaChangesWithTheirAuthors(t *testing.T) {
 	page.waitForText("99.90", "stock", "rewrote all rows")
 	const alteredByOwner = "Table altered by party1"
 	require.Equal(t,
-		[]string{"Copied", "Table emptied or rewritten by party1", alteredByOwner, "Updated by party2", alteredByOwner, alteredByOwner, "Inserted by party1"},
+		[]string{"Copied", "Table rewritten by party1", alteredByOwner, "Updated by party2", alteredByOwner, alteredByOwner, "Inserted by party1"},
 		evaluateScript[[]string](page, `[...document.querySelectorAll(".timeline .title")].map((title) => [...title.querySelectorAll(".badge, b")].map((part) => part.textContent).join(" by "))`))
 	require.Equal(t, []string{"11"}, evaluateScript[[]string](page, `[...document.querySelectorAll("ins")].map((value) => value.textContent)`))
 	page.saveScreenshot("schema-timeline")

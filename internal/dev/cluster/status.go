@@ -139,6 +139,9 @@ func (r StatusResult) describeState() string {
 	if r.Detail != "" {
 		state += ": " + r.Detail
 	}
+	if r.IsArchiveFailing {
+		state += "; the archive is unavailable"
+	}
 	return state
 }
 

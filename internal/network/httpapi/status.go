@@ -22,6 +22,8 @@ type Status struct {
 	Alarms []alarmstore.Alarm `json:"alarms"`
 	// Throttles are the parties that the log leader slows. A log node knows them only while it leads.
 	Throttles []ThrottleStatus `json:"throttles,omitempty"`
+	// IsArchiveFailing is set while sealed history cannot be moved to the archive or read from it.
+	IsArchiveFailing bool `json:"archive_failing,omitzero"`
 
 	// Height is the newest checkpointed height on a log node, and the newest replayed one elsewhere.
 	Height proof.Height `json:"height"`

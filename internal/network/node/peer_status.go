@@ -36,6 +36,8 @@ type PeerStatus struct {
 	SupportedFormatVersion uint32 `json:"supported_format_version"`
 	// BlockingJob is as in httpapi.Status.
 	BlockingJob proof.Position `json:"blocking_job,omitzero"`
+	// IsArchiveFailing is as in httpapi.Status.
+	IsArchiveFailing bool `json:"archive_failing,omitzero"`
 	// CommitLatency counts a replica node's commits since it started, in ascending order of duration.
 	CommitLatency []LatencyBucket `json:"commit_latency,omitempty"`
 }
@@ -74,6 +76,7 @@ func (runtime *Runtime) buildPeerStatus() PeerStatus {
 	result := PeerStatus{
 		Height: status.Height, Stale: status.Stale, Ready: status.Ready, Leader: status.Leader != nil && *status.Leader,
 		Detail: fmt.Sprintf("%.256s", status.Detail), SupportedFormatVersion: status.SupportedFormatVersion, BlockingJob: status.BlockingJob,
+		IsArchiveFailing: status.IsArchiveFailing,
 	}
 	for _, alarm := range status.Alarms {
 		if !slices.Contains(result.AlarmKinds, alarm.Kind) {

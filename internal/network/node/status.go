@@ -41,5 +41,6 @@ func (runtime *Runtime) GetStatus() httpapi.Status {
 	status.NetworkID, status.Warning = membership.NetworkID, getFormatWarning(membership)
 	status.FormatVersion, status.SupportedFormatVersion = membership.FormatVersion, proof.FormatVersion
 	status.Alarms, status.Throttles = runtime.Alarms.ListActive(), runtime.listThrottles()
+	status.IsArchiveFailing = runtime.Archive != nil && runtime.Archive.IsFailing()
 	return status
 }

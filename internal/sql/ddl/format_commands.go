@@ -45,6 +45,17 @@ func formatCommands(commands []txbody.Command, objects *catalog.Catalog, members
 	return text.String()
 }
 
+// FormatVotableCommands returns the statement of commands, or "" unless each is of a kind that can need votes.
+func FormatVotableCommands(commands []txbody.Command, objects *catalog.Catalog, membership *proof.Membership) string {
+	formatter := commandFormatter{objects, membership, map[table.ID]Name{}}
+	for _, command := range commands {
+		if _, operands := formatter.formatCommand(command); operands == unknownCommandText {
+			return ""
+		}
+	}
+	return formatCommands(commands, objects, membership)
+}
+
 func (formatter commandFormatter) formatCommand(command txbody.Command) (verb, operands string) {
 	switch command := command.(type) {
 	case txbody.AlterDatabase:

@@ -10,6 +10,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/txn/keytext"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/history"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // changeDescription has Details for an operation on a table, and otherwise a key and Cells.
@@ -18,14 +19,17 @@ type changeDescription struct {
 	Operation history.Operation `json:"operation"`
 	Key       proof.Bytes       `json:"key,omitempty"`
 	KeyText   string            `json:"key_text,omitempty"`
-	Cells     []cellChange      `json:"cells,omitempty"`
-	Details   []string          `json:"details,omitempty"`
-	// IsImported is history.Change.IsImported.
+	// KeyValues is Key in the form of the "from" and "to" parameters.
+	KeyValues []string     `json:"key_values,omitempty"`
+	Cells     []cellChange `json:"cells,omitempty"`
+	Details   []string     `json:"details,omitempty"`
+	// IsRewrite and IsImported are those of history.Change.
+	IsRewrite  bool `json:"is_rewrite,omitempty"`
 	IsImported bool `json:"is_imported,omitempty"`
 }
 
 func (console *Console) describeChange(request apiRequest, change *history.Change) (changeDescription, error) {
-	described := changeDescription{Table: change.Table, Operation: change.Operation, IsImported: change.IsImported()}
+	described := changeDescription{Table: change.Table, Operation: change.Operation, IsRewrite: change.IsRewrite, IsImported: change.IsImported()}
 	if !change.IsRowChange() {
 		described.Details = change.ListDetails(console.source.Ledger.Membership().ListPartyNames())
 		return described, nil
@@ -35,10 +39,17 @@ func (console *Console) describeChange(request apiRequest, change *history.Chang
 	if err := cmp.Or(oldErr, newErr); err != nil {
 		return described, err
 	}
-	described.Key = bytes.Clone(change.Key)
+	values, encodedRow := make([]table.Value, len(change.Schema.Columns)), change.Row
+	if encodedRow == nil {
+		encodedRow = change.OldRow
+	}
+	if err := change.Schema.DecodeRow(values, encodedRow); err != nil {
+		return described, err
+	}
+	described.Key, described.KeyValues = bytes.Clone(change.Key), history.FormatKeyValues(change.Schema, values)
 	described.KeyText = keytext.NewPrimaryKey(change.Schema, change.Key).WithRow(change.Row).WithRow(change.OldRow).String()
 	for index, column := range listColumns(change.Schema) {
-		described.Cells = append(described.Cells, compareCells(column, oldCells[index], newCells[index]))
+		described.Cells = append(described.Cells, request.compareCells(column, oldCells[index], newCells[index]))
 	}
 	return described, nil
 }

@@ -42,7 +42,7 @@ type Console struct {
 	monitor   *monitor
 }
 
-// Mount registers the console's endpoints. They read source only within prover.ServeDocument, so closing
+// Mount registers the console's endpoints. They read source only within prover.ServeDocument or ServeStatus, so closing
 // prover ends all reads. The caller must call Run.
 func Mount(runtime *node.Runtime, source *partynode.Node, prover *audit.Prover, conflicts *contention.Tracker) *Console {
 	console := &Console{runtime, source, prover, conflicts, newMonitor(runtime)}
@@ -54,6 +54,7 @@ func Mount(runtime *node.Runtime, source *partynode.Node, prover *audit.Prover, 
 	console.handleAPI("network", httpapi.ScopeStatus, jsonContentType, encodeJSON(console.describeNetwork))
 	console.handleAPI("tables", httpapi.ScopeAudit, jsonContentType, encodeJSON(console.listTables))
 	console.handleAPI("rows", httpapi.ScopeAudit, jsonContentType, encodeJSON(console.listRows))
+	console.handleAPI("row", httpapi.ScopeAudit, jsonContentType, encodeJSON(console.readWholeRow))
 	console.handleAPI("timeline", httpapi.ScopeAudit, jsonContentType, encodeJSON(console.readTimeline))
 	console.handleAPI("activity", httpapi.ScopeAudit, jsonContentType, encodeJSON(console.describeActivity))
 	console.handleAPI("transaction", httpapi.ScopeAudit, jsonContentType, encodeJSON(console.describeTransaction))
@@ -80,10 +81,14 @@ func (console *Console) handleHTTP(pattern string, scope httpapi.Scope, handler 
 type apiFunc func(context.Context, apiRequest) ([]byte, error)
 
 func (console *Console) handleAPI(name string, scope httpapi.Scope, contentType string, buildBody apiFunc) {
+	serve := console.prover.ServeDocument
+	if scope == httpapi.ScopeStatus {
+		serve = console.prover.ServeStatus
+	}
 	console.handleHTTP("api/"+name, scope, func(response http.ResponseWriter, request *http.Request) {
-		console.prover.ServeDocument(response, request, contentType, func(ctx context.Context, output io.Writer) error {
+		serve(response, request, contentType, func(ctx context.Context, output io.Writer) error {
 			grant := httpapi.GetGrant(request.Context())
-			body, err := buildBody(ctx, apiRequest{request.URL.Query(), grant, func(schema *table.Schema, values []table.Value) error {
+			body, err := buildBody(ctx, apiRequest{request.URL.Query(), grant, response.Header(), func(schema *table.Schema, values []table.Value) error {
 				return console.prover.OpenRow(ctx, grant, schema, values)
 			}})
 			if err == nil {
@@ -109,6 +114,9 @@ type session struct {
 	Node      string     `json:"node"`
 	Network   string     `json:"network"`
 	NetworkID proof.Hash `json:"network_id"`
+	// IsStale and IsArchiveFailing are this verifier's. Every page shows them.
+	IsStale          bool `json:"stale"`
+	IsArchiveFailing bool `json:"archive_failing"`
 }
 
 // serveSession authenticates the request itself, because it accepts a token with any scope.
@@ -119,5 +127,6 @@ func (console *Console) serveSession(response http.ResponseWriter, request *http
 		httpapi.WriteAuthenticationError(response, err)
 		return
 	}
-	httpapi.WriteJSON(response, http.StatusOK, session{grant, runtime.Self.Name, runtime.Genesis.Name, runtime.Endpoint.Membership().NetworkID})
+	status := runtime.GetStatus()
+	httpapi.WriteJSON(response, http.StatusOK, session{grant, runtime.Self.Name, runtime.Genesis.Name, status.NetworkID, status.Stale, status.IsArchiveFailing})
 }

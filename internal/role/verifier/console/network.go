@@ -20,11 +20,12 @@ const (
 )
 
 type networkDescription struct {
-	Time         proof.Timestamp `json:"time"`
-	Height       proof.Height    `json:"height"`
-	QuorumHeight proof.Height    `json:"quorum_height"`
-	Quorum       int             `json:"quorum"`
-	Stale        bool            `json:"stale"`
+	Time             proof.Timestamp `json:"time"`
+	Height           proof.Height    `json:"height"`
+	QuorumHeight     proof.Height    `json:"quorum_height"`
+	Quorum           int             `json:"quorum"`
+	Stale            bool            `json:"stale"`
+	IsArchiveFailing bool            `json:"archive_failing"`
 	// Alarms are this verifier's, including the acknowledged ones.
 	Alarms     []alarmstore.Alarm       `json:"alarms"`
 	Throttles  []httpapi.ThrottleStatus `json:"throttles,omitempty"`
@@ -40,14 +41,14 @@ type networkDescription struct {
 
 type partyDescription struct {
 	httpapi.PartyStatus
-	// LagSeconds is nil if the oldest batch without the party's signature is unknown or cannot be read.
+	// LagSeconds is nil if the oldest batch without the party's signature is unknown or cannot be read, or if this verifier is stale.
 	LagSeconds *float64 `json:"lag_seconds"`
 }
 
 // throughputPoint covers the transactions that were ordered after the previous point's Time, up to its own.
 type throughputPoint struct {
 	Time proof.Timestamp `json:"time"`
-	// PerSecond is nil if a batch cannot be read.
+	// PerSecond is nil if a batch cannot be read, or may have been ordered since this verifier became stale.
 	PerSecond *float64 `json:"per_second,omitempty"`
 }
 
@@ -63,13 +64,13 @@ func (console *Console) describeNetwork(ctx context.Context, request apiRequest)
 	}
 	status, sampleAge := sample.status, console.runtime.Now().Sub(sample.timestamp.Time())
 	description := &networkDescription{
-		Time: sample.timestamp, Height: status.Height, QuorumHeight: status.QuorumHeight, Stale: status.Stale,
+		Time: sample.timestamp, Height: status.Height, QuorumHeight: status.QuorumHeight, Stale: status.Stale, IsArchiveFailing: status.IsArchiveFailing,
 		Quorum: console.runtime.Endpoint.Membership().Quorum(), Alarms: console.runtime.Alarms.List(),
 		Throttles: status.Throttles, Parties: []partyDescription{}, Nodes: sample.nodes, Latency: sample.latency,
 	}
 	for _, party := range status.Parties {
 		var lagSeconds *float64
-		if party.CountersignedHeight > 0 {
+		if party.CountersignedHeight > 0 && !status.Stale {
 			lagSeconds = console.source.GetCountersignatureLag(party.CountersignedHeight)
 			description.HasUnreadableBatch = description.HasUnreadableBatch || lagSeconds == nil
 		}
@@ -82,6 +83,14 @@ func (console *Console) describeNetwork(ctx context.Context, request apiRequest)
 	description.Throughput = console.measureThroughput(plotEnd, window/throughputPointCount, throughputPointCount)
 	description.CurrentPerSecond = console.measureThroughput(description.Time, currentRateWindow, 1)[0].PerSecond
 	description.HasUnreadableBatch = description.HasUnreadableBatch || description.Throughput[0].PerSecond == nil
+	if status.Stale {
+		description.CurrentPerSecond = nil
+		for index, point := range description.Throughput {
+			if point.Time > console.source.Ledger.LastHeader().Timestamp {
+				description.Throughput[index].PerSecond = nil
+			}
+		}
+	}
 	return description, nil
 }
 

@@ -22,6 +22,7 @@ type removal struct {
 	Height    proof.Height      `json:"height"`
 	Position  proof.Position    `json:"position"`
 	NewName   string            `json:"new_name,omitempty"`
+	IsRewrite bool              `json:"is_rewrite,omitempty"`
 	// Party and Time are set for the newest removals, and for that of the requested table.
 	Party string          `json:"party,omitempty"`
 	Time  proof.Timestamp `json:"time,omitempty"`
@@ -35,7 +36,7 @@ func (console *Console) listRemovals(request apiRequest, snapshot *state.Snapsho
 	}
 	removals, origins := make([]removal, len(changes)), changelist.OriginReader{Ledger: console.source.Ledger}
 	for index, change := range changes {
-		removals[index] = removal{Table: change.Table, Operation: change.Operation, Height: change.Height, Position: change.Position}
+		removals[index] = removal{Table: change.Table, Operation: change.Operation, Height: change.Height, Position: change.Position, IsRewrite: change.IsRewrite}
 		if change.Operation == history.OperationRenameTable && request.allowsTable(change.Schema) {
 			removals[index].NewName = change.Schema.QualifiedName()
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
+	"net/http"
 	"net/url"
 	"strconv"
 	"time"
@@ -17,7 +18,8 @@ import (
 // apiRequest holds the URL parameters and the grant of an authenticated request.
 type apiRequest struct {
 	url.Values
-	grant httpapi.Grant
+	grant          httpapi.Grant
+	responseHeader http.Header
 	// openRow replaces the sealed values of a decoded row that the token may see.
 	openRow func(*table.Schema, []table.Value) error
 }

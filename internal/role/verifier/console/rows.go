@@ -26,6 +26,8 @@ type rowPage struct {
 	IsPartial  bool `json:"is_partial"`
 	// Next is the "start" parameter of the next page, if there is one.
 	Next proof.Bytes `json:"next,omitempty"`
+	// AbsentKey is the searched primary key, if it has no row at this height but versions at others.
+	AbsentKey proof.Bytes `json:"absent_key,omitempty"`
 }
 
 type row struct {
@@ -33,7 +35,7 @@ type row struct {
 	// KeyValues is Key in the form of the "from" and "to" parameters.
 	KeyValues []string `json:"key_values"`
 	// Cells has the text of each visible column, or nil for NULL.
-	Cells []*string `json:"cells"`
+	Cells []*cell `json:"cells"`
 	// IsImported is table.IsImportedRow.
 	IsImported bool `json:"is_imported,omitempty"`
 }
@@ -43,12 +45,12 @@ func (console *Console) listRows(ctx context.Context, request apiRequest) (*rowP
 	if err != nil {
 		return nil, err
 	}
-	searched, searchErr := newSearch(selected.Schema, selected.query, request)
+	searched, searchErr := console.newSearch(selected, request)
 	start, startErr := request.parseHex("start")
 	if err := cmp.Or(searchErr, startErr); err != nil {
 		return nil, err
 	}
-	bounds, _, err := searched.keyRange.Resolve(selected.Schema, selected.snapshot.Height())
+	bounds, isSingleKey, err := searched.keyRange.Resolve(selected.Schema, selected.snapshot.Height())
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +60,7 @@ func (console *Console) listRows(ctx context.Context, request apiRequest) (*rowP
 	} else if bytes.Compare(start, bounds.Lower) > 0 {
 		bounds.Lower = start
 	}
-	if err == nil && bytes.Compare(bounds.Lower, bounds.Upper) < 0 {
+	if err == nil && !searched.isEmpty && bytes.Compare(bounds.Lower, bounds.Upper) < 0 {
 		err = selected.collectMatches(ctx, collector, &searched, state.Range{Index: bounds.Index, Lower: bounds.Lower, Upper: bounds.Upper})
 	}
 	if err != nil {
@@ -69,7 +71,37 @@ func (console *Console) listRows(ctx context.Context, request apiRequest) (*rowP
 			return nil, err
 		}
 	}
-	return buildRowPage(selected.Schema, collector), nil
+	page := buildRowPage(selected.Schema, collector)
+	if isSingleKey && len(page.Rows) == 0 && searched.isExact {
+		page.AbsentKey, err = console.findAbsentKey(selected, searched.keyRange.From)
+	}
+	return page, err
+}
+
+// findAbsentKey returns key if its row was deleted up to the selected height, or inserted after it. Otherwise it returns nil.
+func (console *Console) findAbsentKey(selected selection, key []byte) ([]byte, error) {
+	snapshot := console.source.State.Snapshot()
+	if snapshot.Catalog().GetSchema(selected.Schema.ID) == nil {
+		snapshot = selected.snapshot
+	}
+	if _, isFound, err := snapshot.GetVersion(selected.Schema.ID, key); !isFound || err != nil {
+		return nil, err
+	}
+	return key, nil
+}
+
+// readWholeRow returns the cells of the row with the request's "key", without cutting long values.
+func (console *Console) readWholeRow(_ context.Context, request apiRequest) ([]*cell, error) {
+	selected, tableErr := console.selectTable(request)
+	key, keyErr := request.parseHex("key")
+	if err := cmp.Or(tableErr, keyErr); err != nil {
+		return nil, err
+	}
+	encoded, err := selected.snapshot.GetData(selected.Schema.ID, key)
+	if err != nil || encoded == nil {
+		return nil, cmp.Or(err, fmt.Errorf("%w: key=%x has no row at height=%d", audit.ErrNotFound, key, selected.snapshot.Height()))
+	}
+	return request.formatCells(selected.Schema, encoded)
 }
 
 // configureSort orders by the request's "sort" column and then by primary key. start is the primary key of the page's first row, or empty.
@@ -99,23 +131,32 @@ func (selected selection) configureSort(collector *pageCollector, request apiReq
 	return selected.Schema.DecodeRow(collector.firstRow.values, encoded)
 }
 
-func (selected selection) collectMatches(ctx context.Context, collector *pageCollector, searched *search, keyRange state.Range) error {
+func (selected selection) collectMatches(ctx context.Context, collector *pageCollector, searched *search, keyRange state.Range) (stopErr error) {
+	err := selected.scanRows(ctx, keyRange, func(row scannedRow) (shouldContinue bool) {
+		if collector.isExhausted() {
+			stopErr = collector.stopAt(bytes.Clone(row.indexKey))
+			return false
+		}
+		if searched.matchesRow(row.values) {
+			collector.addMatch(scannedRow{bytes.Clone(row.indexKey), bytes.Clone(row.primaryKey), slices.Clone(row.values), row.isImported})
+		}
+		return true
+	})
+	return cmp.Or(err, stopErr)
+}
+
+// scanRows reuses the slices of a row after visit has returned.
+func (selected selection) scanRows(ctx context.Context, keyRange state.Range, visit func(scannedRow) (shouldContinue bool)) error {
 	iterator := selected.snapshot.Scan(selected.Schema.ID, keyRange)
 	defer iterator.Close()
 	values := make([]table.Value, len(selected.Schema.Columns))
 	for iterator.Next() {
-		if collector.isExhausted() {
-			return collector.stopAt(bytes.Clone(iterator.Key()))
-		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
 		// The decoded values refer to the encoded row, whose buffer the iterator may reuse.
-		if err := selected.Schema.DecodeRow(values, bytes.Clone(iterator.Row().Data)); err != nil {
+		if err := cmp.Or(ctx.Err(), selected.Schema.DecodeRow(values, bytes.Clone(iterator.Row().Data))); err != nil {
 			return err
 		}
-		if searched.matchesRow(values) {
-			collector.addMatch(scannedRow{bytes.Clone(iterator.Key()), bytes.Clone(iterator.Row().Key), slices.Clone(values), table.IsImportedRow(iterator.Row().Data)})
+		if !visit(scannedRow{iterator.Key(), iterator.Row().Key, values, table.IsImportedRow(iterator.Row().Data)}) {
+			return nil
 		}
 	}
 	return iterator.Err()

@@ -26,12 +26,17 @@ type search struct {
 	dayPositions []int
 	// lowercaseText, unless empty, must occur in a visible column.
 	lowercaseText string
+	// isExact says that query has every bound, without rounding. isEmpty says that no value of the types can match.
+	isExact, isEmpty bool
 }
 
-// newSearch applies the bounds of query to the request's "column", or else to the index of query.
-func newSearch(schema *table.Schema, query audit.Query, request apiRequest) (search, error) {
-	var err error
+// newSearch applies the request's bounds to its "column", or else to its index.
+func (console *Console) newSearch(selected selection, request apiRequest) (_ search, err error) {
+	schema, query := selected.Schema, selected.query
 	if columns := request.Values["by"]; len(columns) > 0 && !request.Has("column") {
+		if columns, err = console.translateColumns(request, schema, columns); err != nil {
+			return search{}, err
+		}
 		if query.Index, err = findIndexName(schema, query.Index, columns); err != nil {
 			return search{}, err
 		}
@@ -44,17 +49,34 @@ func newSearch(schema *table.Schema, query audit.Query, request apiRequest) (sea
 	if count := max(len(query.From), len(query.To)); count > len(ordinals) {
 		return result, fmt.Errorf("%w: %d values for %d columns", audit.ErrInvalidQuery, count, len(ordinals))
 	}
-	result.query.From, result.query.To = result.trimBound(query.From), result.trimBound(query.To)
+	result.query.From, result.query.To = result.normalizeBound(query.From), result.normalizeBound(query.To)
 	result.adjustUpperBound()
 	var fromErr, toErr error
 	result.from, fromErr = result.parseBound(result.query.From)
 	result.to, toErr = result.parseBound(result.query.To)
+	if err := cmp.Or(fromErr, toErr); err != nil {
+		return result, err
+	}
 	result.removeMemberRange()
 	result.expandLeadingDates()
+	result.widenBounds()
 	if !request.Has("column") {
 		result.keyRange, err = result.query.EncodeRange(schema)
 	}
-	return result, cmp.Or(err, fromErr, toErr)
+	return result, err
+}
+
+// translateColumns returns the names in schema of columns, which the page may have chosen at another height.
+func (console *Console) translateColumns(request apiRequest, schema *table.Schema, columns []string) ([]string, error) {
+	if names := listColumns(schema); !slices.ContainsFunc(columns, func(name string) bool { return !slices.Contains(names, name) }) {
+		return columns, nil
+	}
+	renamed, err := console.findRenamedColumns(request, schema)
+	translated := make([]string, len(columns))
+	for position, name := range columns {
+		translated[position] = cmp.Or(renamed[name], name)
+	}
+	return translated, err
 }
 
 // findIndexName returns an index that starts with columns. The page chose preferredName at another height, where
@@ -92,17 +114,6 @@ func findColumnOrdinal(schema *table.Schema, name string) (int, error) {
 		return 0, fmt.Errorf("%w: the console cannot search or sort by the confidential column %q; use SQL", audit.ErrInvalidQuery, name)
 	}
 	return ordinal, nil
-}
-
-// trimBound removes the white space around each value, except in text columns, where it is significant.
-func (search *search) trimBound(bound []string) []string {
-	trimmed := slices.Clone(bound)
-	for position, text := range bound {
-		if !search.schema.Columns[search.ordinals[position]].Type.HoldsText() {
-			trimmed[position] = strings.TrimSpace(text)
-		}
-	}
-	return trimmed
 }
 
 // adjustUpperBound handles the last column of the upper bound: "at most" excludes NULL, which sorts first in an
@@ -183,7 +194,7 @@ func (search *search) parseBound(bound []string) (values []table.Value, _ error)
 		if err := checkComparable(column); err != nil {
 			return nil, err
 		}
-		value, err := audit.ParseKeyValue(column, text)
+		value, err := parseLiteral(column, text)
 		if err != nil {
 			return nil, fmt.Errorf("%w: value %q for column %q of type %s: %w", audit.ErrInvalidQuery, text, column.Name, column.Type, err)
 		}
@@ -205,8 +216,8 @@ func (search *search) matchesRow(values []table.Value) bool {
 			return true
 		}
 	}
-	return search.lowercaseText == "" || slices.ContainsFunc(formatValues(search.schema, values), func(cell *string) bool {
-		return cell != nil && strings.Contains(strings.ToLower(*cell), search.lowercaseText)
+	return search.lowercaseText == "" || slices.ContainsFunc(formatValues(search.schema, values), func(value *cell) bool {
+		return value != nil && strings.Contains(strings.ToLower(value.Text), search.lowercaseText)
 	})
 }
 
@@ -218,8 +229,8 @@ func (search *search) compareWithBound(values, bound []table.Value) int {
 			table.Compare(value, limit, columnType.Collation) >= 0 && table.Compare(value, columnType.GetEndOfDay(limit), columnType.Collation) <= 0 {
 			continue
 		}
-		if columnType := &search.schema.Columns[ordinal].Type; hasMembers(columnType) && !value.IsNull() && !limit.IsNull() {
-			value, limit = table.NewString(columnType.FormatValue(value)), table.NewString(columnType.FormatValue(limit))
+		if columnType := &search.schema.Columns[ordinal].Type; hasMembers(columnType) && !value.IsNull() {
+			value = table.NewString(columnType.FormatValue(value))
 		}
 		if order := table.Compare(value, limit, search.schema.Columns[ordinal].Type.Collation); order != 0 {
 			return order

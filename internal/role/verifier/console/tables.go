@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/party/changelist"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/history"
@@ -16,11 +18,13 @@ import (
 const pageSize = 50
 
 type tableList struct {
-	Height   proof.Height       `json:"height"`
-	Time     proof.Timestamp    `json:"time"`
-	Stale    bool               `json:"stale"`
-	Tables   []tableDescription `json:"tables"`
-	Removals []removal          `json:"removals"`
+	Height       proof.Height       `json:"height"`
+	Time         proof.Timestamp    `json:"time"`
+	NewestHeight proof.Height       `json:"newest_height"`
+	Tables       []tableDescription `json:"tables"`
+	Removals     []removal          `json:"removals"`
+	// RenamedColumns is the result of findRenamedColumns for the request's table.
+	RenamedColumns map[string]string `json:"renamed_columns,omitempty"`
 }
 
 type tableDescription struct {
@@ -36,8 +40,6 @@ type indexDescription struct {
 	// Name is empty for the primary key.
 	Name    string   `json:"name"`
 	Columns []string `json:"columns"`
-	// PrefixLengths is that of table.Index.
-	PrefixLengths []uint16 `json:"prefix_lengths,omitempty"`
 }
 
 // openSnapshot returns the state that the height or time of query selects.
@@ -111,7 +113,10 @@ func (console *Console) listTables(_ context.Context, request apiRequest) (*tabl
 		return nil, err
 	}
 	header, err := console.source.Ledger.ReadHeader(snapshot.Height())
-	list := &tableList{snapshot.Height(), header.Timestamp, console.source.GetStatus().Stale, []tableDescription{}, removals}
+	if err != nil {
+		return nil, err
+	}
+	list := &tableList{Height: snapshot.Height(), Time: header.Timestamp, NewestHeight: console.source.State.Height(), Tables: []tableDescription{}, Removals: removals}
 	parties := console.source.Ledger.Membership().ListPartyNames()
 	for _, schema := range listAllowedSchemas(snapshot, request) {
 		description := tableDescription{Name: schema.QualifiedName(), RowCount: snapshot.RowCount(schema.ID), Columns: listColumns(schema)}
@@ -120,15 +125,51 @@ func (console *Console) listTables(_ context.Context, request apiRequest) (*tabl
 			description.Indexes = append(description.Indexes, describeIndex(schema, index))
 		}
 		list.Tables = append(list.Tables, description)
+		if (request.Has("by") || request.Has("column") || request.Has("sort")) && table.FoldName(description.Name) == table.FoldName(request.Get("table")) {
+			if list.RenamedColumns, err = console.findRenamedColumns(request, schema); err != nil {
+				return nil, err
+			}
+		}
 	}
-	return list, err
+	return list, nil
+}
+
+// findRenamedColumns maps each name that a column of schema had or has at another height, and that schema lacks, to the name in schema.
+func (console *Console) findRenamedColumns(request apiRequest, schema *table.Schema) (map[string]string, error) {
+	source := console.source
+	changeList, err := changelist.LoadTimeline(source.Ledger, source.State, source.State.Snapshot(), schema.Database, schema.Name)
+	if err != nil {
+		return nil, err
+	}
+	// A table keeps its column IDs when it is replaced. One that only reuses the name does not.
+	predecessors := map[table.ID]table.ID{}
+	for _, definition := range changeList.Definitions {
+		predecessors[definition.Schema.ID] = cmp.Or(predecessors[definition.Schema.ID], definition.Predecessor)
+	}
+	findFirstID := func(id table.ID) table.ID {
+		for predecessors[id] != 0 {
+			id = predecessors[id]
+		}
+		return id
+	}
+	renamed, names, firstID := map[string]string{}, listColumns(schema), findFirstID(schema.ID)
+	for _, definition := range changeList.Definitions {
+		if !request.allowsTable(definition.Schema) || findFirstID(definition.Schema.ID) != firstID {
+			continue
+		}
+		for _, column := range definition.Schema.Columns {
+			if ordinal := schema.GetOrdinal(column.ID); ordinal >= 0 && !column.Hidden && !schema.Columns[ordinal].Hidden && !slices.Contains(names, column.Name) {
+				renamed[column.Name] = schema.Columns[ordinal].Name
+			}
+		}
+	}
+	return renamed, nil
 }
 
 func describeIndex(schema *table.Schema, index *table.Index) (description indexDescription) {
 	if index.ID != table.PrimaryIndex {
 		description.Name = index.Name
 	}
-	description.PrefixLengths = index.PrefixLengths
 	for _, id := range index.Columns {
 		description.Columns = append(description.Columns, schema.GetColumn(id).Name)
 	}

@@ -17,7 +17,6 @@ import (
 // timeline is one page of the changes to a row and to its table's definition, newest first.
 type timeline struct {
 	KeyText  string          `json:"key_text"`
-	Stale    bool            `json:"stale"`
 	Height   proof.Height    `json:"height"`
 	Versions []timelineEntry `json:"versions"`
 	// MayOmitVersions says that the primary key changed, or that the grant hides a change.
@@ -34,13 +33,15 @@ type timelineEntry struct {
 	Time     proof.Timestamp `json:"time"`
 	Party    string          `json:"party,omitempty"`
 	User     string          `json:"user,omitempty"`
+	// OtherKey is the result of findOtherKey.
+	OtherKey *rowKey `json:"other_key,omitempty"`
 }
 
 // startFormat encodes the height and position at which a page starts.
 const startFormat = "%d-%d"
 
 // readTimeline lists the changes under a table name. The request's height or time selects only the schema
-// in which its key is encoded.
+// in which its key is encoded. With "whole", the page has only its first moment, and long values are not cut.
 func (console *Console) readTimeline(ctx context.Context, request apiRequest) (*timeline, error) {
 	selected, tableErr := console.selectTable(request)
 	encodedKey, keyErr := request.parseHex("key")
@@ -58,18 +59,22 @@ func (console *Console) readTimeline(ctx context.Context, request apiRequest) (*
 	if err != nil {
 		return nil, fmt.Errorf("%w: key=%x: %w", audit.ErrInvalidQuery, encodedKey, err)
 	}
-	page := &timeline{KeyText: key.String(), Stale: source.GetStatus().Stale, Height: newest.Height(), Versions: []timelineEntry{}}
+	page := &timeline{KeyText: key.String(), Height: newest.Height(), Versions: []timelineEntry{}}
 	page.MayOmitVersions = len(changeList.ListKeyChanges()) > 0 ||
 		slices.ContainsFunc(changeList.Definitions, func(definition *history.Definition) bool { return !request.allowsTable(definition.Schema) })
 	origins, previous := changelist.OriginReader{Ledger: source.Ledger}, history.Never
 	rowSource := changelist.NewRowSource(source.State, keys)
+	maxVersionCount, keyChanges := pageSize, keyChangeFinder{source.State, maxKeyChangeVersionCount}
+	if request.Has("whole") {
+		maxVersionCount = 1
+	}
 	for change, err := range changeList.ReadChanges(rowSource, 1, start.Height) {
 		switch err := cmp.Or(err, ctx.Err()); {
 		case err != nil:
 			return nil, err
 		case change.Compare(start) > 0, !request.allowsTable(change.Schema) && !request.allowsTable(change.OldSchema):
 			continue
-		case len(page.Versions) >= pageSize && change.Moment != previous:
+		case len(page.Versions) >= maxVersionCount && change.Moment != previous:
 			page.Next = fmt.Sprintf(startFormat, change.Height, change.Position)
 			return page, nil
 		}
@@ -78,10 +83,11 @@ func (console *Console) readTimeline(ctx context.Context, request apiRequest) (*
 			changeErr = request.compareCopiedCells(described.Cells, &change, findReplacedSchema(request, changeList, &change), rowSource)
 		}
 		origin, originErr := origins.ReadOrigin(&change)
-		if err := cmp.Or(changeErr, originErr); err != nil {
+		otherKey, keyErr := keyChanges.findOtherKey(&change)
+		if err := cmp.Or(changeErr, originErr, keyErr); err != nil {
 			return nil, err
 		}
-		page.Versions = append(page.Versions, timelineEntry{described, change.Height, change.Position, origin.Timestamp, origin.Party, origin.User})
+		page.Versions = append(page.Versions, timelineEntry{described, change.Height, change.Position, origin.Timestamp, origin.Party, origin.User, otherKey})
 		previous = change.Moment
 	}
 	return page, nil
@@ -130,7 +136,7 @@ func (request apiRequest) compareCopiedCells(cells []cellChange, copied *history
 		for _, column := range copied.Schema.Columns {
 			if ordinal := oldSchema.GetOrdinal(column.ID); ordinal >= 0 && !column.Hidden && !oldSchema.Columns[ordinal].Hidden {
 				index := slices.Index(newNames, column.Name)
-				cells[index] = compareCells(column.Name, oldCells[slices.Index(oldNames, oldSchema.Columns[ordinal].Name)], newCells[index])
+				cells[index] = request.compareCells(column.Name, oldCells[slices.Index(oldNames, oldSchema.Columns[ordinal].Name)], newCells[index])
 			}
 		}
 		return nil

@@ -9,7 +9,9 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
+	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/party/changelist"
+	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
@@ -21,6 +23,9 @@ import (
 
 // activityListLength is the length of the lists of recent transactions and of contended keys.
 const activityListLength = 20
+
+// loserSearchHeightCount is the number of batches, from a transaction's own on, in which its page finds the ones that it aborted.
+const loserSearchHeightCount = 500
 
 type transactionSummary struct {
 	Position proof.Position    `json:"position"`
@@ -37,7 +42,13 @@ type transactionDescription struct {
 	Abort *abortDescription `json:"abort,omitempty"`
 	// JobOutcome is that of the schema job which the transaction started, if the job has failed.
 	JobOutcome *proof.OutcomeCode `json:"job_outcome,omitempty"`
-	// Changes lists the first pageSize changes to tables that the grant covers.
+	// Statement is set if the transaction is of a kind that can need votes, and the grant covers all tables.
+	Statement string `json:"statement,omitempty"`
+	// MissingVoteCount is the number of votes that Statement still needed after this one.
+	MissingVoteCount uint64 `json:"missing_vote_count,omitempty"`
+	// Losers has the first pageSize transactions that this one aborted, within loserSearchHeightCount batches.
+	Losers []proof.Position `json:"losers,omitempty"`
+	// Changes lists pageSize changes to tables that the grant covers, from the request's "offset" on.
 	Changes        []changeDescription `json:"changes"`
 	HasMoreChanges bool                `json:"has_more_changes"`
 }
@@ -55,7 +66,6 @@ type activity struct {
 	// Recent is empty for a grant that is limited to some tables.
 	Recent        []transactionSummary `json:"recent"`
 	ContendedKeys []contendedKey       `json:"contended_keys"`
-	Stale         bool                 `json:"stale"`
 }
 
 type contendedKey struct {
@@ -78,7 +88,7 @@ func (console *Console) readAppliedBatch(position proof.Position) (*appliedBatch
 	source := console.source
 	height, err := source.Ledger.FindHeightByPosition(position)
 	if position == 0 || errors.Is(err, ledger.ErrNotFound) || height > source.State.Height() {
-		return nil, fmt.Errorf("%w: this node has no transaction at position=%d", audit.ErrNotFound, position)
+		return nil, fmt.Errorf("%w: this verifier has replayed no transaction at position=%d so far", audit.ErrNotFound, position)
 	}
 	batch, batchErr := source.Ledger.ReadBatch(height)
 	result, resultErr := source.State.ReadResult(height)
@@ -109,7 +119,7 @@ func (batch *appliedBatch) summarizeTransaction(position proof.Position) transac
 
 // describeTransaction refuses a grant with a table limit unless the transaction changed, or aborted on,
 // one of its tables.
-func (console *Console) describeTransaction(_ context.Context, request apiRequest) (*transactionDescription, error) {
+func (console *Console) describeTransaction(ctx context.Context, request apiRequest) (*transactionDescription, error) {
 	number, err := request.parseNumber("position")
 	if err != nil {
 		return nil, err
@@ -127,6 +137,12 @@ func (console *Console) describeTransaction(_ context.Context, request apiReques
 	if outcome := &batch.outcomes[position-batch.Header.FirstPosition]; outcome.IsCommitted() {
 		err = console.addChanges(description, request, snapshot)
 		isAllowed = len(description.Changes) > 0
+		if err == nil && request.allowsAllTables() {
+			err = console.addStatement(description, batch, outcome)
+		}
+		if err == nil && isAllowed {
+			description.Losers, err = console.listLosers(ctx, request, snapshot, position)
+		}
 	} else {
 		schema := snapshot.Catalog().GetSchema(outcome.Table)
 		finder := console.newKeyFinder(snapshot)
@@ -139,7 +155,45 @@ func (console *Console) describeTransaction(_ context.Context, request apiReques
 	return description, err
 }
 
+func (console *Console) addStatement(description *transactionDescription, batch *appliedBatch, outcome *proof.Outcome) error {
+	body, err := txbody.Decode(batch.getTransaction(description.Position).Body)
+	if err != nil || len(body.Commands) == 0 {
+		return nil // A membership change has a body of another kind.
+	}
+	previous, err := console.source.State.SnapshotAt(description.Height - 1)
+	if err != nil {
+		return err
+	}
+	description.Statement = ddl.FormatVotableCommands(body.Commands, previous.Catalog(), batch.membership)
+	if _, writeCount := body.CountOperations(); description.Statement != "" && writeCount == len(body.Commands) {
+		description.MissingVoteCount = outcome.AffectedRows
+	}
+	return nil
+}
+
+// listLosers takes the state at the winner's height.
+func (console *Console) listLosers(ctx context.Context, request apiRequest, snapshot *state.Snapshot, winner proof.Position) (losers []proof.Position, _ error) {
+	source := console.source
+	for height := snapshot.Height(); height < snapshot.Height()+loserSearchHeightCount && height <= source.State.Height() && len(losers) < pageSize; height++ {
+		result, resultErr := source.State.ReadResult(height)
+		header, headerErr := source.Ledger.ReadHeader(height)
+		if err := cmp.Or(resultErr, headerErr, ctx.Err()); err != nil {
+			return nil, err
+		}
+		for index, outcome := range result.Outcomes {
+			if outcome.WinningPosition == winner && (request.allowsAllTables() || request.allowsTable(snapshot.Catalog().GetSchema(outcome.Table))) {
+				losers = append(losers, header.FirstPosition+proof.Position(index))
+			}
+		}
+	}
+	return losers[:min(len(losers), pageSize)], nil
+}
+
 func (console *Console) addChanges(description *transactionDescription, request apiRequest, snapshot *state.Snapshot) error {
+	offset, err := request.parseNumber("offset")
+	if err != nil {
+		return err
+	}
 	changeList, err := console.loadBatchTimeline(request, snapshot)
 	if err != nil {
 		return err
@@ -150,14 +204,19 @@ func (console *Console) addChanges(description *transactionDescription, request 
 	} else if hasEnded && job.Code != proof.OutcomeCommitted {
 		description.JobOutcome = &job.Code
 	}
-	description.Changes = console.describeUnlistedChanges(request, snapshot, changeList, description.Position)
+	unlisted := console.describeUnlistedChanges(request, snapshot, changeList, description.Position)
+	skippedCount := min(offset, uint64(len(unlisted)))
+	description.Changes = unlisted[skippedCount:]
 	for change, err := range changeList.ReadChanges(changelist.NewTableSource(console.source.State), description.Height, description.Height) {
 		switch {
 		case err != nil || change.Position > description.Position:
 			return err
 		case change.Position < description.Position, !change.HasAuthor(), change.Operation == history.OperationCreateTable:
 			continue
-		case len(description.Changes) == pageSize:
+		case skippedCount < offset:
+			skippedCount++
+			continue
+		case len(description.Changes) >= pageSize:
 			description.HasMoreChanges = true
 			return nil
 		}
@@ -203,7 +262,7 @@ func (console *Console) buildReceipt(ctx context.Context, request apiRequest) ([
 
 func (console *Console) describeActivity(_ context.Context, request apiRequest) (result activity, err error) {
 	snapshot := console.source.State.Snapshot()
-	result = activity{[]transactionSummary{}, []contendedKey{}, console.source.GetStatus().Stale}
+	result = activity{[]transactionSummary{}, []contendedKey{}}
 	for _, key := range console.conflicts.ListKeys() {
 		if len(result.ContendedKeys) == activityListLength {
 			break

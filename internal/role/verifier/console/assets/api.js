@@ -13,10 +13,13 @@ export function signOut(reason) {
   dispatchEvent(new CustomEvent("signout", { detail: reason }));
 }
 
-async function sendRequest(path, parameters, signal) {
-  let response;
+/** Resolves to the response and its body as a Blob. */
+async function sendRequest(path, parameters, timeoutMilliseconds) {
+  let response, body;
   try {
-    response = await fetch(`${path}?${new URLSearchParams(parameters)}`, { headers: { Authorization: `Bearer ${getToken()}` }, signal });
+    response = await fetch(`${path}?${new URLSearchParams(parameters)}`,
+      { headers: { Authorization: `Bearer ${getToken()}` }, signal: AbortSignal.timeout(timeoutMilliseconds) });
+    body = await response.blob();
   } catch {
     throw new Error("The verifier is not responding. Check that it is running and reachable.");
   }
@@ -24,20 +27,23 @@ async function sendRequest(path, parameters, signal) {
     signOut("That token is unknown, expired or revoked.");
   }
   if (!response.ok) {
-    const { error } = await response.json().catch(() => ({ error: `the verifier replied with HTTP status ${response.status}` }));
+    const { error } = await new Response(body).json().catch(() => ({ error: `the verifier replied with HTTP status ${response.status}` }));
     throw new Error(error[0].toUpperCase() + error.slice(1));
   }
-  return response;
+  return { response, body };
 }
 
 export async function fetchJSON(name, parameters) {
   const timeoutMilliseconds = 15_000;
-  return (await sendRequest(`api/${name}`, parameters, AbortSignal.timeout(timeoutMilliseconds))).json();
+  return JSON.parse(await (await sendRequest(`api/${name}`, parameters, timeoutMilliseconds)).body.text());
 }
 
+/** Saves the response as a file, and resolves to its headers. */
 export async function downloadFile(fileName, path, parameters) {
-  const urlLifetimeMilliseconds = 60_000;
-  const url = URL.createObjectURL(await (await sendRequest(path, parameters)).blob());
+  const timeoutMilliseconds = 120_000, urlLifetimeMilliseconds = 60_000;
+  const { response, body } = await sendRequest(path, parameters, timeoutMilliseconds);
+  const url = URL.createObjectURL(body);
   Object.assign(document.createElement("a"), { href: url, download: fileName }).click();
   setTimeout(() => URL.revokeObjectURL(url), urlLifetimeMilliseconds);
+  return response.headers;
 }

@@ -1,6 +1,6 @@
 import { downloadFile, hasScope } from "./api.js";
 import {
-  createCard, createElement, createField, createForm, createGroup, createHint, createNotice, createStaleNotice, createSubmitButton, createTitle,
+  createCard, createElement, createField, createForm, createGroup, createHint, createNotice, createSubmitButton, createTitle,
   formatRoute, openPage,
 } from "./dom.js";
 import { countersignatureNote } from "./format.js";
@@ -17,6 +17,18 @@ function buildFileName(parameters) {
   return `${`dispute-${subject.slice(0, maxFileNameSubjectLength)}-${time}`.replace(/\W+/g, "-")}.html`;
 }
 
+/** summary is the verifier's account of its own check of the bundle. */
+function createDownloadNotice(fileName, { claim, warnings, is_incomplete: isIncomplete }) {
+  const option = isIncomplete ? " --require-complete=false" : "";
+  return createNotice(isIncomplete || warnings.length > 0 ? "warning" : "success",
+    isIncomplete && createElement("p", {}, createElement("b", {}, "This bundle has a gap, so the usual check rejects it."),
+      " Follow the remedy below, or download it without the later changes. The command below accepts the gap."),
+    warnings.map((warning) => createElement("p", {}, warning)),
+    createElement("p", {}, `Downloaded ${fileName}. It states: `, claim),
+    createElement("p", {}, "Open it to read the report. An arbitrator checks it with ",
+      createElement("code", {}, `vinterdb-verify --genesis genesis.json${option} ${fileName}`)));
+}
+
 export async function renderDisputes(parameters, _signal, session) {
   const list = await fetchTables(parameters);
   const selector = createSelector(list, parameters, { allowsScan: false });
@@ -27,11 +39,12 @@ export async function renderDisputes(parameters, _signal, session) {
   async function downloadBundle() {
     const fileName = buildFileName(selector.listParameters());
     const options = [changesCheckbox, discloseCheckbox].filter(({ checked }) => checked).map(({ name }) => [name, "1"]);
-    await downloadFile(fileName, "api/bundle", [...selector.listParameters(), ...options]);
-    const warnings = selector.listTruncatedColumns().map(({ name, length }) =>
-      `The index holds only the first ${length} characters of ${name}, so the bundle has every row that matches in those. `);
-    return createNotice(warnings.length > 0 ? "warning" : "success", warnings, `Downloaded ${fileName}. Open it to read the report. An arbitrator checks it with `,
-      createElement("code", {}, `vinterdb-verify --genesis genesis.json ${fileName}`));
+    const selection = new URLSearchParams([...selector.listParameters(), ...options]);
+    if (list.is_implicit_height && !selection.has("height") && !selection.has("time")) {
+      selection.set("height", list.height);
+    }
+    const headers = await downloadFile(fileName, "api/bundle", selection);
+    return createDownloadNotice(fileName, JSON.parse(decodeURIComponent(headers.get("Vinterdb-Bundle-Summary"))));
   }
 
   function updateAddress(event) {
@@ -41,7 +54,7 @@ export async function renderDisputes(parameters, _signal, session) {
     } catch {
       return; // The time is incomplete. Submitting the form reports that.
     }
-    if (event.target === selector.tableSelect && !findTable(list, selector.tableSelect.value)) {
+    if (event.target === selector.tableSelect && (list.is_implicit_height || !findTable(list, selector.tableSelect.value))) {
       openPage("disputes", current);
     } else {
       history.replaceState(null, "", formatRoute("disputes", current));
@@ -62,7 +75,6 @@ export async function renderDisputes(parameters, _signal, session) {
   form.addEventListener("change", updateAddress);
   return [
     createTitle("Disputes", "Prove what the database contained at a given moment, in one file that anyone can read and check offline."),
-    createStaleNotice(list.stale),
     list.error && createNotice("error", list.error.message),
     createRemovalNotice(list.removal, list.height),
     form,

@@ -52,9 +52,9 @@ function patchChildren(target, source) {
   }
 }
 
-/** Returns an input for a height or position. readInteger ignores the spaces and commas of a pasted number. */
+/** Returns an input for a height or position. readInteger ignores the spaces and thousands separators of a pasted number. */
 export const createIntegerInput = (name, value) =>
-  createElement("input", { name, value, size: 12, required: true, inputmode: "numeric", pattern: "\\s*[1-9][0-9,]*\\s*", title: "A whole number from 1" });
+  createElement("input", { name, value, size: 12, required: true, inputmode: "numeric", pattern: "\\s*[1-9](\\d*|\\d{0,2}(,\\d{3})+)\\s*", title: "A whole number from 1" });
 export const readInteger = (input) => input.value.replace(/[\s,]/g, "");
 
 export const createGroup = (className, ...children) => createElement("div", { class: className }, children);
@@ -67,8 +67,12 @@ export function createNotice(level, ...children) {
   return createElement("div", { class: `notice ${level}`, role: level === "error" && "alert" }, children);
 }
 
-export function createStaleNotice(isStale) {
-  return isStale && createNotice("warning", "This verifier is stale: newer transactions may be missing here.");
+/** Returns the warnings about the console's own verifier. */
+export function createVerifierNotices({ stale, archive_failing }) {
+  return [
+    stale && createNotice("warning", "This verifier is stale: newer transactions may be missing here."),
+    Boolean(archive_failing) && createNotice("warning", "This verifier's archive is unavailable: older rows, transactions and proofs may fail."),
+  ];
 }
 
 export function createTitle(title, description, ...actions) {
@@ -88,22 +92,13 @@ export function createTable(headings, rows, className) {
     createElement("tbody", {}, rows.map((cells) => createRow("td", cells)))));
 }
 
-/** Shows one database value. bdi keeps its text direction from affecting its neighbors. */
-export function createValue(text) {
-  if (/^<confidential \d+\.\d+>$/.test(text)) {
-    return createBadge("info", text, "This party or token cannot read the value. The numbers identify its encrypted payload.");
-  }
-  if (/^<erased \d+\.\d+>$/.test(text)) {
-    return createBadge("info", text, "The value was erased. A proof of this row shows who requested that.");
-  }
-  return text === null ? createElement("i", { class: "muted" }, "NULL") : createElement("bdi", { class: "value" }, text);
-}
-
 /** options is an array of [value, label]. */
 export function createSelect(name, options, selectedValue, change) {
   return createElement("select", { name, change },
     options.map(([value, label]) => createElement("option", { value, selected: value === selectedValue }, label)));
 }
+
+const slowSubmitMilliseconds = 1500;
 
 /** Returns a form that is disabled while onSubmit runs, and shows its error or returned element. */
 export function createForm(onSubmit, ...children) {
@@ -114,11 +109,16 @@ export function createForm(onSubmit, ...children) {
     const button = form.querySelector("button");
     result?.remove();
     button.disabled = true;
+    const waitingNotice = createNotice("info", "Waiting for the verifier…");
+    const timer = setTimeout(() => form.append(waitingNotice), slowSubmitMilliseconds);
     try {
-      result = await onSubmit();
+      const returned = await onSubmit();
+      result = returned instanceof Element ? returned : undefined;
     } catch (error) {
       result = createNotice("error", error.message);
     }
+    clearTimeout(timer);
+    waitingNotice.remove();
     button.disabled = false;
     populateElement(form, {}, [result]);
   }

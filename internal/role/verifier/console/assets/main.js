@@ -1,7 +1,9 @@
 // Login and routing. A route is "#PAGE?PARAMETERS", so every view has a link that can be shared.
 import { fetchJSON, getToken, hasScope, setToken, signOut } from "./api.js";
 import { renderDisputes } from "./disputes.js";
-import { createElement, createField, createForm, createGroup, createHint, createNotice, createSubmitButton, createTitle, setChildren } from "./dom.js";
+import {
+  createElement, createField, createForm, createGroup, createHint, createNotice, createSubmitButton, createTitle, createVerifierNotices, setChildren,
+} from "./dom.js";
 import { timeZone } from "./time.js";
 import { renderNetwork } from "./network.js";
 import { renderTables, renderTimeline } from "./tables.js";
@@ -28,8 +30,11 @@ function showContent(...content) {
 function showLogin(reason) {
   pageController.abort();
   [navigation, account, footer].forEach((element) => setChildren(element));
-  const input = createElement("input", { name: "token", type: "password", required: true, pattern: "[ -~]+", autocomplete: "off" });
+  const input = createElement("input", { name: "token", type: "password", autocomplete: "off" });
   const signIn = () => {
+    if (!/^[ -~]+$/.test(input.value.trim())) {
+      throw new Error("Paste a token. It has only ASCII characters.");
+    }
     setToken(input.value.trim());
     return showPage();
   };
@@ -58,21 +63,26 @@ async function showPage() {
   const { signal } = pageController;
   const [name, query] = location.hash.slice(1).split("?");
   main.ariaBusy = "true";
-  let content;
+  let content, notices;
   try {
     const session = await fetchJSON("session");
     signal.throwIfAborted();
     const allowedPages = pages.filter((page) => hasScope(session, page.scope));
-    const page = pages.find((candidate) => candidate.name === name) ?? allowedPages[0] ?? pages[0];
+    const requested = pages.find((candidate) => candidate.name === name);
+    const page = allowedPages.includes(requested) ? requested : allowedPages[0] ?? pages[0];
+    notices = [
+      requested && requested !== page && createNotice("info", `The page in the address needs a token with the scope ${requested.scope}.`),
+      page.name !== "network" && createVerifierNotices(session), // That page updates its own.
+    ];
     showSession(session, allowedPages, page);
-    content = await page.render(new URLSearchParams(query), signal, session);
+    content = await page.render(new URLSearchParams(page === requested ? query : ""), signal, session);
   } catch (error) {
     content = [createNotice("error", error.message), createGroup("toolbar",
       createElement("button", { click: () => history.back() }, "Go back"), createElement("button", { click: showPage }, "Try again"))];
   }
   if (!signal.aborted) {
     const focusedName = document.activeElement?.name;
-    showContent(content);
+    showContent(notices, content);
     document.getElementsByName(focusedName)[0]?.focus();
     scrollTo(0, 0);
   }

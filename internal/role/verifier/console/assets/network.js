@@ -1,7 +1,7 @@
 import { downloadFile, fetchJSON } from "./api.js";
 import { createChart } from "./chart.js";
 import {
-  createBadge, createCard, createElement, createForm, createGroup, createHint, createNotice, createSelect, createStaleNotice,
+  createBadge, createCard, createElement, createForm, createGroup, createHint, createNotice, createSelect, createVerifierNotices,
   createSubmitButton, createTable, createTitle, openPage, setChildren, updateChildren,
 } from "./dom.js";
 import { countersignatureNote, formatCount, formatDuration, formatNumber } from "./format.js";
@@ -29,11 +29,13 @@ const alarmTitles = new Map([
 export async function renderNetwork(parameters, signal) {
   const windowSeconds = parameters.get("window") ?? windows[0][0];
   const [health, alarms, body] = [createGroup("stack"), createGroup("stack"), createGroup("stack")];
-  let shownAlarms;
+  let shownAlarms, warnings = [];
 
   async function refreshContent() {
     const network = await fetchJSON("network", { window: windowSeconds });
-    updateChildren(health, createHealthNotice(network), createStaleNotice(network.stale), ...(network.throttles ?? []).map(createThrottleNotice));
+    const createNotices = () => [createHealthNotice(network), ...createVerifierNotices(network), ...(network.throttles ?? []).map(createThrottleNotice)];
+    updateChildren(health, createNotices());
+    warnings = createNotices().filter((notice) => notice && !notice.classList.contains("success"));
     updateChildren(body, createMetrics(network), createCharts(network, windowSeconds), createParties(network));
     // Replacing unchanged alarms would interrupt a click or a text selection.
     if (shownAlarms !== JSON.stringify(network.alarms)) {
@@ -41,7 +43,7 @@ export async function renderNetwork(parameters, signal) {
       setChildren(alarms, health, network.alarms.toReversed().map(createAlarm));
     }
   }
-  const showOutOfDate = (reason) => updateChildren(health, createNotice("error", "The figures below are out of date. ", reason));
+  const showOutOfDate = (reason) => updateChildren(health, createNotice("error", "The figures below are out of date. ", reason), warnings.map((notice) => notice.cloneNode(true)));
   function scheduleRefresh() {
     setTimeout(async () => {
       if (!signal.aborted) {
@@ -61,13 +63,13 @@ export async function renderNetwork(parameters, signal) {
 }
 
 const isServing = (node) => node.reachable && node.ready && !node.stale;
-const isHealthy = (node) => isServing(node) && !node.alarm_kinds;
+const isHealthy = (node) => isServing(node) && !node.alarm_kinds && !node.archive_failing;
 
 const maxListedNodeCount = 6;
 const unreadableBatchText = "This verifier cannot read older batches, so their proofs fail.";
 
 /** Returns the level and text of what the unhealthy nodes mean for users. */
-function describeImpact({ nodes, parties, quorum, has_unreadable_batch }) {
+function describeImpact({ nodes, parties, quorum, has_unreadable_batch, archive_failing }) {
   const hasHealthyNode = (party, role) => nodes.some((node) => node.party === party && node.role === role && isServing(node));
   const signerCount = parties.filter(({ party }) => hasHealthyNode(party, "verifier")).length;
   const blockedParties = parties.map(({ party }) => party).filter((party) => !hasHealthyNode(party, "replica"));
@@ -82,20 +84,29 @@ function describeImpact({ nodes, parties, quorum, has_unreadable_batch }) {
   if (has_unreadable_batch) {
     return ["error", `${writeImpact} ${unreadableBatchText}`];
   }
-  return ["warning", `${writeImpact} Proofs are available.`];
+  return ["warning", archive_failing ? writeImpact : `${writeImpact} Proofs are available.`];
+}
+
+/** Returns a sentence that names nodes, or false if there are none. */
+function formatNodeList(label, nodes) {
+  const omittedCount = nodes.length - maxListedNodeCount;
+  const names = nodes.slice(0, maxListedNodeCount).map((node) => node.name).join(", ");
+  return nodes.length > 0 && ` ${label}: ${names}${omittedCount > 0 ? ` and ${formatCount(omittedCount, "other node")}` : ""}.`;
 }
 
 function createHealthNotice(network) {
   const { nodes, alarms } = network;
-  const unhealthyNames = nodes.filter((node) => !isHealthy(node)).map((node) => node.name);
+  const [level, impact] = describeImpact(network);
+  const nodeLists = [
+    formatNodeList("With an alarm", nodes.filter((node) => node.alarm_kinds)),
+    formatNodeList("Stale or unreachable", nodes.filter((node) => !isServing(node))),
+    formatNodeList("Without their archive", nodes.filter((node) => node.archive_failing)),
+  ];
   if (alarms.some((alarm) => !alarm.acknowledged) || nodes.some((node) => node.alarm_kinds)) {
-    return createNotice("error", "An integrity alarm is active. Tell your operator, and keep the evidence. ", describeImpact(network)[1]);
+    return createNotice("error", "An integrity alarm is active. Tell your operator, and keep the evidence. ", impact, nodeLists);
   }
-  if (unhealthyNames.length > 0) {
-    const [level, impact] = describeImpact(network);
-    const omittedCount = unhealthyNames.length - maxListedNodeCount;
-    return createNotice(level, createElement("b", {}, impact), ` Stale or unreachable: ${unhealthyNames.slice(0, maxListedNodeCount).join(", ")}`,
-      omittedCount > 0 && ` and ${formatCount(omittedCount, "other node")}`, ". No reachable node reports an integrity alarm.");
+  if (!nodes.every(isHealthy)) {
+    return createNotice(level, createElement("b", {}, impact), nodeLists, " No reachable node reports an integrity alarm.");
   }
   if (network.has_unreadable_batch) {
     return createNotice("error", createElement("b", {}, unreadableBatchText), " All nodes are up to date. No integrity alarm is active.");
@@ -137,7 +148,7 @@ function createCharts(network, windowSeconds) {
   return createGroup("columns",
     createPlot(["transactions per second"], {
       label: "Throughput", points: network.throughput, fields: ["per_second"], formatValue: formatNumber,
-      emptyText: network.has_unreadable_batch ? "No transactions in the readable batches" : "No transactions in this period",
+      emptyText: network.stale ? "Unknown while this verifier is stale" : network.has_unreadable_batch ? "No transactions in the readable batches" : "No transactions in this period",
     }),
     createPlot(["median", "99th percentile"], {
       label: "Commit latency", points: network.latency, fields: ["median", "p99"], formatValue: formatDuration,
@@ -153,7 +164,8 @@ function createNodeBadge(node) {
   if (isHealthy(node)) {
     return createBadge("success", `${node.name}${node.leader ? " (leader)" : ""} · ${formatNumber(node.height)}`, `Up to date at ${height}`);
   }
-  const conditions = [node.stale ? "stale" : !node.ready && "not ready", node.alarm_kinds && `alarm (${node.alarm_kinds.join(", ")})`, node.detail, height];
+  const conditions = [node.stale ? "stale" : !node.ready && "not ready", node.alarm_kinds && `alarm (${node.alarm_kinds.join(", ")})`,
+    node.archive_failing && "archive unavailable", node.detail, height];
   return createBadge(node.alarm_kinds ? "error" : "warning", `${node.name}: ${conditions.filter(Boolean).join(", ")}`);
 }
 

@@ -1,7 +1,7 @@
 // The controls that select a table, a ledger state and a key range. Their URL parameters are those of
 // the API: table, height or time, and either text, or an index or column with one by, from and to per searched column.
 import { fetchJSON } from "./api.js";
-import { createElement, createField, createGroup, createIntegerInput, createSelect, readInteger, setChildren } from "./dom.js";
+import { createBadge, createElement, createField, createGroup, createIntegerInput, createSelect, readInteger, setChildren } from "./dom.js";
 import { areEqualNames, findRemoval } from "./removals.js";
 import { formatRFC3339, formatTimestamp, parseTimestamp, timeZone } from "./time.js";
 
@@ -9,15 +9,25 @@ export const findTable = (list, name) => list.tables.find((table) => areEqualNam
 
 /**
  * Returns the tables at the state that parameters select, with the last removal of the selected one. If that fails, it returns
- * the newest ones with the error. For a removed table without a selected state, it sets the table's last height in parameters.
+ * the newest ones with the error. Without a selected state, the list is that of the height in "pinned", or a removed table's last one (is_last_height),
+ * and has is_implicit_height. The controls then select no state, so that the next search finds current rows.
+ * It gives the columns in parameters their names in the list.
  */
 export async function fetchTables(parameters) {
+  const hasState = parameters.has("height") || parameters.has("time");
+  const fetchAtHeight = async (height) => ({ ...await fetchJSON("tables", [...parameters, ["height", height]]), is_implicit_height: true });
   try {
-    const list = await fetchJSON("tables", parameters);
+    let list = await (parameters.has("pinned") && !hasState ? fetchAtHeight(parameters.get("pinned")) : fetchJSON("tables", parameters));
     const removal = findRemoval(list, parameters.get("table") || list.tables[0]?.name);
-    if (removal && !findTable(list, removal.table) && !parameters.has("height") && !parameters.has("time")) {
-      parameters.set("height", removal.height - 1);
-      return { ...await fetchJSON("tables", parameters), removal };
+    if (removal && !findTable(list, removal.table) && !hasState) {
+      parameters.set("table", removal.table);
+      list = { ...await fetchAtHeight(removal.height - 1), is_last_height: true };
+    }
+    const renamedColumns = new Map(Object.entries(list.renamed_columns ?? {}));
+    for (const name of ["by", "column", "sort"]) {
+      const columns = parameters.getAll(name);
+      parameters.delete(name);
+      columns.forEach((column) => parameters.append(name, renamedColumns.get(column) ?? column));
     }
     return { ...list, removal };
   } catch (error) {
@@ -25,18 +35,19 @@ export async function fetchTables(parameters) {
   }
 }
 
-function createStateControls(parameters) {
+function createStateControls(parameters, newestLabel) {
   // The default has no UTC offset, which would be wrong after the date is edited to another season.
   const time = parameters.get("time")?.replace("T", " ") ?? formatTimestamp(Date.now() * 1000).split(".")[0];
   const timeInput = createElement("input", { name: "time", size: 32, required: true, placeholder: "YYYY-MM-DD HH:MM:SS", value: time });
   const heightInput = createIntegerInput("height", parameters.get("height") ?? "");
-  const modeSelect = createSelect("state", [["now", "Now"], ["time", "A date and time"], ["height", "A ledger height"]],
+  const modeSelect = createSelect("state", [["now", newestLabel], ["time", "A date and time"], ["height", "A ledger height"]],
     ["time", "height"].find((name) => parameters.has(name)), updateFields);
   const fields = createGroup("toolbar");
   function updateFields() {
     setChildren(fields,
       modeSelect.value === "time" && createField(`Date and time (${timeZone})`, timeInput),
-      modeSelect.value === "height" && createField("Height", heightInput));
+      modeSelect.value === "height" && createField("Height", heightInput),
+      modeSelect.value !== "now" && createBadge("warning", "Past state", "The rows exclude all later changes."));
   }
   function listParameters() {
     if (modeSelect.value === "time") {
@@ -53,8 +64,8 @@ function createStateControls(parameters) {
  * Only the last column of a list can have a range, because bounds compare as tuples.
  */
 function listSearchTargets(table, allowsScan) {
-  const indexed = (table?.indexes ?? []).flatMap(({ name, columns, prefix_lengths: prefixLengths }) => columns.map((_, index) =>
-    ({ id: `${name}:${index + 1}`, parameter: ["index", name], columns: columns.slice(0, index + 1), prefixLengths })));
+  const indexed = (table?.indexes ?? []).flatMap(({ name, columns }) => columns.map((_, index) =>
+    ({ id: `${name}:${index + 1}`, parameter: ["index", name], columns: columns.slice(0, index + 1) })));
   const unindexed = (table?.columns ?? []).filter((name) => allowsScan && !indexed.some(({ columns }) => columns[0] === name));
   return [...indexed, ...unindexed.map((name) => ({ id: `${name}:scan`, parameter: ["column", name], columns: [name] }))];
 }
@@ -97,7 +108,7 @@ function createRangeControls(table, parameters, allowsScan) {
       [from, to] = [readBound("from"), readBound("to")];
     }
     const createInput = (label, name, value) =>
-      createField(label, createElement("input", { name, value, size: 12, placeholder: name !== "equal" && "no limit" }));
+      createField(label, createElement("input", { name, value, size: 12, placeholder: name === "equal" ? "\\N for NULL" : "no limit" }));
     const createInputs = (column, index, columns) => modeSelect.value === "range" && index === columns.length - 1
       ? [createInput(`${column} at least`, "from", from[index]), createInput(`${column} at most`, "to", to[index])]
       : createInput(`${column} is`, "equal", from[index]);
@@ -111,12 +122,8 @@ function createRangeControls(table, parameters, allowsScan) {
     const bounds = ["from", "to"].flatMap((name) => readBound(name).map((value) => [name, value]));
     return bounds.length > 0 ? [getTarget().parameter, ...getTarget().columns.map((name) => ["by", name]), ...bounds] : [];
   }
-  function listTruncatedColumns() {
-    const { columns, prefixLengths = [] } = getTarget();
-    return listParameters().length === 0 ? [] : columns.map((name, index) => ({ name, length: prefixLengths[index] })).filter(({ length }) => length > 0);
-  }
   updateFields();
-  return { elements: [createField("Rows", modeSelect), targetField, fields], listParameters, listTruncatedColumns };
+  return { elements: [createField("Rows", modeSelect), targetField, fields], listParameters };
 }
 
 /** Returns the controls, set from parameters, and a function that lists their current parameters. allowsScan adds the searches that no proof covers. */
@@ -125,7 +132,7 @@ export function createSelector(list, parameters, { allowsScan }) {
   const names = [...new Set([...list.tables.map(({ name }) => name), ...list.removals.map(({ table }) => table), selectedName])];
   const formatLabel = (name) => !findTable(list, name) && findRemoval(list, name) ? `${name} (removed)` : name;
   const tableSelect = createSelect("table", names.map((name) => [name, formatLabel(name)]), selectedName, () => resetRange(new URLSearchParams()));
-  const state = createStateControls(parameters);
+  const state = createStateControls(parameters, list.is_last_height ? "The table's last moment" : "Now");
   const rangeControls = createGroup("toolbar");
   let range;
   function resetRange(rangeParameters) {
@@ -135,7 +142,6 @@ export function createSelector(list, parameters, { allowsScan }) {
   resetRange(parameters);
   return {
     tableSelect, rangeControls, stateControls: state.elements,
-    listTruncatedColumns: () => range.listTruncatedColumns(),
     listParameters: () => [["table", tableSelect.value], ...state.listParameters(), ...range.listParameters()],
   };
 }

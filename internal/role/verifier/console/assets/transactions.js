@@ -2,9 +2,9 @@ import { downloadFile, fetchJSON } from "./api.js";
 import { createChangeContent, createOperationBadge } from "./changes.js";
 import {
   createBadge, createCard, createElement, createField, createForm, createGroup, createHint, createIntegerInput, createLink, createNotice,
-  createStaleNotice, createSubmitButton, createTable, createTitle, openPage, readInteger,
+  createSubmitButton, createTable, createTitle, openPage, readInteger,
 } from "./dom.js";
-import { formatNumber } from "./format.js";
+import { formatCount, formatNumber } from "./format.js";
 import { formatTimestamp } from "./time.js";
 
 const abortExplanations = {
@@ -40,13 +40,12 @@ function createOutcomeBadge(outcome) {
 }
 
 export async function renderActivity() {
-  const { recent, contended_keys: contendedKeys, stale } = await fetchJSON("activity");
+  const { recent, contended_keys: contendedKeys } = await fetchJSON("activity");
   const input = createIntegerInput("position");
   return [
     createTitle("Transactions", "Every transaction has a numbered position in the ledger, whether it committed or aborted.",
       createForm(() => openPage("transaction", { position: readInteger(input) }), createGroup("toolbar", createField("Position", input), createSubmitButton("Find"),
         createElement("button", { type: "button", click: () => openPage("transactions") }, "Refresh")))),
-    createStaleNotice(stale),
     createCard("Most contended keys",
       createHint("The rows on which concurrent transactions conflicted most often since this verifier started."),
       contendedKeys.length === 0 ? createElement("p", {}, "No conflicts.") : createTable(["Table", "Key", "Aborted transactions", "Last winning transaction"],
@@ -67,7 +66,8 @@ function createDefinitions(entries) {
 
 export async function renderTransaction(parameters) {
   const transaction = await fetchJSON("transaction", parameters);
-  const { position, height, outcome, abort, changes } = transaction;
+  const { position, height, outcome, abort, changes, statement, losers = [], missing_vote_count: missingVoteCount } = transaction;
+  const offset = Number(parameters.get("offset"));
   return [
     createTitle(`Transaction ${position}`, "Its receipt proves the position and outcome to anyone who has the genesis file.",
       createForm(() => downloadFile(`receipt-${position}.json`, "api/receipt", { position }), createSubmitButton("Download receipt"))),
@@ -75,6 +75,8 @@ export async function renderTransaction(parameters) {
       ["Outcome", transaction.job_outcome ? createBadge("error", `Schema change failed: ${transaction.job_outcome.replaceAll("_", " ")}`) : createOutcomeBadge(outcome)],
       ["Party", formatParty(transaction.party)], ["User", transaction.user],
       ["Time", formatTimestamp(transaction.time)], ["Height", formatNumber(height)], ["Hash", createElement("code", {}, transaction.hash)],
+      ["Statement", statement && createElement("code", {}, statement)],
+      ["Vote", missingVoteCount && `The statement still needed ${formatCount(missingVoteCount, "vote")} after this one.`],
     ])),
     abort && createCard("Why it aborted",
       createElement("p", {}, abortExplanations[outcome], " This transaction changed nothing."),
@@ -84,10 +86,14 @@ export async function renderTransaction(parameters) {
         ["Detail", abort.detail],
         ["Winning transaction", abort.winning_position && createTransactionLink(abort.winning_position)],
       ])),
+    !abort && changes.length > 0 && createCard("Transactions that lost to this one",
+      createElement("p", {}, losers.length === 0 ? "None in the ledger." : losers.map((loser, index) => [index > 0 && ", ", createTransactionLink(loser)])),
+      createHint("Up to 50, from the next 500 batches. If error 1213 names only a winning position, the replica node refused the loser before it was ordered, so it is not in the ledger.")),
     !transaction.job_outcome && changes.map((change) => createCard(
       [createOperationBadge(change), change.details ? change.table : createLink(`${change.table} ${change.key_text}`, "row", { table: change.table, key: change.key, height })],
-      createChangeContent(change))),
-    transaction.has_more_changes && createNotice("info", `Only the first ${changes.length} changed rows are shown.`),
-    !abort && changes.length === 0 && createNotice("info", "No changed rows to show. Transactions also cast votes, and define databases, views, users and tokens."),
+      createChangeContent(change, transaction, { table: change.table, key: change.key, height }))),
+    (transaction.has_more_changes || offset > 0) && createGroup("title", createHint(`Changes ${formatNumber(offset + 1)} to ${formatNumber(offset + changes.length)}`),
+      transaction.has_more_changes && createLink("Next changes", "transaction", { position, offset: offset + changes.length }, "button")),
+    !abort && !statement && changes.length === 0 && createNotice("info", "No changed rows to show. Transactions also define databases, views, users and tokens."),
   ];
 }
