@@ -212,8 +212,9 @@ func (stages *pipeline) prepareBatch(open *openBatch) {
 	open.hasBegunPreparing = true
 	turn := stages.takeWitnessTurn(batch)
 	stages.unlockAndShareWork()
-	turn.addWitnesses(stages.replayer, batch)
+	witnessWaits := turn.addWitnesses(stages.replayer, batch, open.membership)
 	prepared := stages.replayer.prepareBatch(batch, open.membership, workerCount)
+	prepared.witnessWaits = witnessWaits
 	stages.mutex.Lock()
 	open.prepared = prepared
 }

@@ -26,6 +26,7 @@ type Prepared struct {
 	rowsLoaded     chan struct{}
 	uncachedCounts map[proof.PartyID]int
 	readLatency    time.Duration
+	witnessWaits   []PartyWait
 	// runningTaskCount is guarded by the speculator's mutex.
 	runningTaskCount int
 	// decoders own the lists in the bodies.
@@ -75,8 +76,10 @@ const minSubmissionsPerWorker, minTransactionsPerWorker = 64, 256
 // the batch's height. No result depends on the state that Prepare reads: it may run
 // for several batches at once, and during Apply.
 func (replayer *Replayer) Prepare(batch *proof.Batch, membership *proof.Membership) *Prepared {
-	replayer.addWitnesses(batch)
-	return replayer.prepareBatch(batch, membership, replayer.options.WorkerCount)
+	witnessWaits := replayer.addWitnesses(batch, membership)
+	prepared := replayer.prepareBatch(batch, membership, replayer.options.WorkerCount)
+	prepared.witnessWaits = witnessWaits
+	return prepared
 }
 
 func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Membership, workerCount int) *Prepared {

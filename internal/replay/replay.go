@@ -60,7 +60,7 @@ type Result struct {
 	Submissions []SubmissionStatus
 	Durations   StageDurations
 	// DiskWait is the part of Durations.Execute in which replay waited for the disk. PrefetchWaits divides the part of
-	// that which preceded the transactions.
+	// that which preceded the transactions, and has the time in which witnesses were verified.
 	DiskWait      time.Duration
 	PrefetchWaits []PartyWait
 	// ReadLatency is the duration of the batch's reads in the background, unless they had to queue. Those of later batches overlap
@@ -212,7 +212,7 @@ func (replayer *Replayer) computeOutcomes(batch *openBatch) (outcomes []proof.Ou
 	if err := executor.writer.AdoptRows(prepared.prefetcher); err != nil {
 		return nil, err
 	}
-	result.PrefetchWaits = prepared.divideWait(result.DiskWait)
+	result.PrefetchWaits = append(prepared.witnessWaits, prepared.divideWait(result.DiskWait)...)
 	if executor.header.Height == 1 {
 		if err := executor.createGenesisDatabases(replayer.genesisDatabases); err != nil {
 			return nil, err

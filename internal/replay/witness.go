@@ -21,17 +21,23 @@ const (
 	maxUnsampledParts, samplingInterval = 12, 32
 )
 
-// addWitnesses passes the witnesses of a batch to the store. They only fill caches.
-func (replayer *Replayer) addWitnesses(batch *proof.Batch) {
+// addWitnesses passes the witnesses of a batch to the store, where they only fill caches. It returns the time that this took for each party.
+func (replayer *Replayer) addWitnesses(batch *proof.Batch, membership *proof.Membership) (waits []PartyWait) {
 	var witnesses [][]byte
-	for _, attachment := range batch.AllAttachments() {
-		if attachment.Kind == proof.AttachmentWitness && attachment.Content != nil {
-			witnesses = append(witnesses, attachment.Content)
+	for index := 0; index < len(batch.Submissions) && batch.AttachedBytes > 0; index++ {
+		submission := &batch.Submissions[index]
+		for attachment := range submission.AllAttachments() {
+			if origin, isMember := membership.FindNode(submission.Node); isMember && attachment.Kind == proof.AttachmentWitness && attachment.Content != nil {
+				witnesses, waits = append(witnesses, attachment.Content), append(waits, PartyWait{Party: origin.Party})
+			}
 		}
 	}
 	if len(witnesses) > 0 {
-		replayer.store.AddWitnesses(witnesses)
+		for index, duration := range replayer.store.AddWitnesses(witnesses) {
+			waits[index].Duration = duration
+		}
 	}
+	return waits
 }
 
 // witnessTurn orders the witnesses of batches that are prepared at once, because an origin omits what an earlier one has supplied.
@@ -49,14 +55,15 @@ func (stages *pipeline) takeWitnessTurn(batch *proof.Batch) (turn witnessTurn) {
 	return turn
 }
 
-func (turn witnessTurn) addWitnesses(replayer *Replayer, batch *proof.Batch) {
+func (turn witnessTurn) addWitnesses(replayer *Replayer, batch *proof.Batch, membership *proof.Membership) []PartyWait {
 	if turn.previous != nil {
 		<-turn.previous
 	}
-	if turn.own != nil {
-		replayer.addWitnesses(batch)
-		close(turn.own)
+	if turn.own == nil {
+		return nil
 	}
+	defer close(turn.own)
+	return replayer.addWitnesses(batch, membership)
 }
 
 // witnessRun is one call of BuildWitness.
@@ -88,7 +95,7 @@ func (replayer *Replayer) BuildWitness(
 	decoder := replayer.decoderPool.Get().(*bodyDecoder)
 	defer replayer.releaseDecoder(decoder)
 	decoder.Rules = membership.Rules()
-	if run.body = prepareBody(transaction, &membership.Limits, &decoder.Decoder); run.body.rejection != nil {
+	if run.body = prepareBody(transaction, &membership.Limits, &decoder.Decoder); run.body.rejection != nil || len(transaction.IdempotencyKey) > proof.MaxIdempotencyKeyBytes {
 		return nil, nil
 	} else if len(transaction.IdempotencyKey) > 0 {
 		run.body.idempotencyKey = decoder.buildIdempotencyKey(transaction.Party, transaction.IdempotencyKey)

@@ -183,7 +183,10 @@ func TestOriginOmitsSharedEntriesKeepsItsLimitAndFailsDuringAnOutage(t *testing.
 	first := newTransaction(100)
 	attachWitness(first, ledger.buildWitness(first))
 	require.Len(t, first.Attachments, 1)
-	ledger.RequireCommitted(ledger.CommitTransaction(*first).Outcome)
+	result := ledger.AppendBatch(ledger.SignSubmission(ledger.GetReplica(2), *first))
+	ledger.RequireCommitted(result.Outcomes[0])
+	require.EqualValues(t, 2, result.PrefetchWaits[0].Party)
+	require.Positive(t, result.PrefetchWaits[0].Duration)
 
 	truncated, err := ledger.BuildWitness(newTransaction(ledger.ids[:100]...), 2000)
 	require.NoError(t, err)
@@ -236,4 +239,34 @@ func TestFalseWitnessesChangeNoResultAndNoBaseRun(t *testing.T) {
 	statetest.BuildBaseRuns(t, ledger.Store)
 	require.Greater(t, len(control.BaseRuns().ListBuilt()), runCount)
 	require.ElementsMatch(t, control.BaseRuns().ListBuilt(), ledger.Store.BaseRuns().ListBuilt())
+}
+
+// The generator makes malformed bodies, schema changes and jobs too.
+func TestArbitraryBodiesReplayAlikeWithAndWithoutWitnesses(t *testing.T) {
+	t.Parallel()
+	for seed := range *seedCount {
+		random := rand.New(rand.NewPCG(seed, 6))
+		ledger := replaytest.New(t, replaytest.Options{
+			State: new(monitoredArchive).newOptions(t, vfs.NewMem()), EditLimits: func(limits *proof.Limits) { limits.SchemaStepRows, limits.BaseMiB = 3, 1 },
+		})
+		for range 200 {
+			generator := bodyGenerator{random, ledger.Store.Snapshot()}
+			transactions := make([]proof.Transaction, random.IntN(40))
+			for index := range transactions {
+				transactions[index] = proof.Transaction{Party: 1, Body: generator.generateBody()}
+				content, err := ledger.BuildWitness(&transactions[index], witness.MaxBytes)
+				require.NoError(t, err, "seed=%d", seed)
+				attachWitness(&transactions[index], content)
+			}
+			if random.IntN(10) == 0 {
+				transactions = append(transactions, proof.Transaction{Party: 1, Body: make([]byte, 1<<20)})
+				statetest.BuildBaseRuns(t, ledger.Store)
+			}
+			ledger.Now = ledger.Now.Add(chooseOne(generator, 0, replay.MaxStepInterval))
+			ledger.AppendBatch(ledger.SignSubmission(ledger.GetReplica(1), transactions...))
+		}
+		requireConsistent(t, ledger.Store.Snapshot())
+		require.Positive(t, ledger.Store.GetWitnessCounts().AcceptedEntries, "seed=%d", seed)
+		replayBatches(t, ledger, statetest.OpenWithOptions(t, state.Options{Directory: "state", FS: vfs.NewMem()}), 4, len(ledger.Batches))
+	}
 }

@@ -12,7 +12,7 @@ import (
 // After an error the transaction must not be submitted, because this party's replay would wait for the same data.
 func (partyNode *Node) AttachWitness(ctx context.Context, membership *proof.Membership, now proof.Timestamp, transaction *proof.Transaction) error {
 	replayer := partyNode.replayer.Load()
-	if replayer == nil || !membership.Rules().HasAttachments() || !partyNode.State.BuildsWitnesses() {
+	if replayer == nil || !membership.Rules().HasAttachments() {
 		return nil
 	}
 	usedBytes := len(transaction.Body) + proof.CountAttachmentBytes(transaction.Attachments) + proof.AttachmentOverheadBytes

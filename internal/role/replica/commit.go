@@ -43,6 +43,12 @@ func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.Co
 		return txn.CommitResult{}, err
 	}
 	request.Body = r.advancer.advanceBody(ctx, r.Store(), request.Body)
+	// Other transactions may wait for this one from BeginCommit on, so the reads from the archive come first.
+	if err := r.attachWitness(ctx, &request); err != nil {
+		release(txn.CommitResult{})
+		r.refusedCount.Add(1)
+		return txn.CommitResult{}, err
+	}
 	scheduled := r.scheduler.BeginCommit(&request, r.applied.Load().membership.Rules().HasSlotSequence())
 	result, err := r.orderTransaction(ctx, request, &scheduled)
 	scheduled.Finish(&result)
@@ -55,6 +61,17 @@ func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.Co
 		r.refusedCount.Add(1)
 	}
 	return result, err
+}
+
+func (r *replica) attachWitness(ctx context.Context, request *txn.CommitRequest) error {
+	if !r.Store().BuildsWitnesses() {
+		return nil
+	}
+	current := r.applied.Load()
+	transaction := proof.Transaction{Party: r.Party(), IdempotencyKey: []byte(request.IdempotencyKey), Attachments: request.Attachments, Body: request.Body}
+	err := r.partyNode.AttachWitness(ctx, current.membership, current.timestamp, &transaction)
+	request.Attachments = transaction.Attachments
+	return err
 }
 
 func (r *replica) orderTransaction(ctx context.Context, request txn.CommitRequest, scheduled *contention.Commit) (txn.CommitResult, error) {
@@ -80,9 +97,6 @@ func (r *replica) orderTransaction(ctx context.Context, request txn.CommitReques
 		Waiter: commitWaiter{sender: sender, needsReceipt: request.NeedsReceipt, parker: request.Parker, wake: make(chan struct{}, 1)},
 	}
 	if err := commit.Transaction.Validate(); err != nil {
-		return txn.CommitResult{}, err
-	}
-	if err := r.partyNode.AttachWitness(ctx, current.membership, current.timestamp, &commit.Transaction); err != nil {
 		return txn.CommitResult{}, err
 	}
 	commit.Hash = commit.Transaction.Hash()
@@ -154,7 +168,11 @@ func (r *replica) getWritableState(ctx context.Context) (*appliedState, error) {
 // affected-row count. An abort is an error.
 func (r *replica) commitSystemBody(ctx context.Context, body *txbody.Body) (uint64, error) {
 	body.SnapshotHeight = r.Store().Height()
-	result, err := r.orderTransaction(ctx, txn.CommitRequest{Body: body.AppendEncoding(nil)}, &contention.Commit{})
+	request := txn.CommitRequest{Body: body.AppendEncoding(nil)}
+	if err := r.attachWitness(ctx, &request); err != nil {
+		return 0, err
+	}
+	result, err := r.orderTransaction(ctx, request, &contention.Commit{})
 	if err == nil && !result.Outcome.IsCommitted() {
 		err = systemAbortError{result.Position, result.Outcome}
 	}

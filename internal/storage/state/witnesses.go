@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/storage/state/appendfile"
 	"github.com/vinterhall/vinterdb/internal/storage/state/baserun"
@@ -34,11 +35,11 @@ func (store *Store) GetWitnessCounts() WitnessCounts {
 var errUselessEntry = errors.New("the store cannot check or use the entry")
 
 // AddWitnesses verifies untrusted witnesses, and lets the next reads use their true entries instead of the archive. It reads
-// the local disk only for references, in parallel.
-func (store *Store) AddWitnesses(witnesses [][]byte) {
+// the local disk only for references, in parallel. It returns the share of its time that each witness has taken.
+func (store *Store) AddWitnesses(witnesses [][]byte) (durations []time.Duration) {
 	snapshot, counts := store.Snapshot(), &store.witnesses
 	if store.options.Archive == nil || !snapshot.acceptsWitnesses() {
-		return
+		return nil
 	}
 	countResult := func(err error) {
 		if err == nil {
@@ -48,23 +49,33 @@ func (store *Store) AddWitnesses(witnesses [][]byte) {
 		}
 	}
 	var uncached []witness.Entry
-	for _, encoded := range witnesses {
+	var uncachedOrdinals []int
+	durations = make([]time.Duration, len(witnesses))
+	for ordinal, encoded := range witnesses {
+		startTime := time.Now()
 		entries, err := witness.Decode(encoded)
 		if counts.byteCount.Add(uint64(len(encoded))); err != nil {
 			countResult(err)
 		}
 		for _, entry := range entries {
 			if err := store.addWitnessEntry(snapshot, entry, true); errors.Is(err, appendfile.ErrNotCached) {
-				uncached = append(uncached, entry)
+				uncached, uncachedOrdinals = append(uncached, entry), append(uncachedOrdinals, ordinal)
 			} else {
 				countResult(err)
 			}
 		}
+		durations[ordinal] = time.Since(startTime)
 	}
+	startTime := time.Now()
 	_ = runTasks(len(uncached), maxConcurrentReads, false, func(index int) error { // No task fails.
 		countResult(store.addWitnessEntry(snapshot, uncached[index], false))
 		return nil
 	})
+	readTime := time.Since(startTime)
+	for _, ordinal := range uncachedOrdinals {
+		durations[ordinal] += readTime / time.Duration(len(uncached))
+	}
+	return durations
 }
 
 func (store *Store) addWitnessEntry(snapshot *Snapshot, entry witness.Entry, isCacheOnly bool) (err error) {
