@@ -377,6 +377,32 @@ func TestPartyAvoidsSourcesWithShortDelays(t *testing.T) {
 	}
 }
 
+func TestStreamLeavesANewLeaderForAPenalizedFollower(t *testing.T) {
+	s := startSimulation(t, nil)
+	machine := s.nodes[0].machine
+	for _, source := range machine.sources {
+		source.penalty = backoff{machine.now + maxPenaltyDuration, maxPenaltyDuration}
+		if source == machine.stream.source {
+			source.penalty, source.status.term = backoff{}, 2
+		}
+	}
+	s.run(time.Second)
+	require.NotSame(t, s.logs[0], s.findStreamSource())
+}
+
+func TestOverloadedFetcherLosesItsRoleAlthoughItIsAhead(t *testing.T) {
+	s := startSimulation(t, nil)
+	for _, node := range s.nodes {
+		node.machine.party.rejections = backoff{node.machine.now + maxRejectionPeriod, maxRejectionPeriod}
+	}
+	s.nodes[0].relayDelay = 150 * time.Millisecond
+	s.run(time.Second)
+	s.nodes[0].isOverloaded = true
+	s.run(time.Second)
+	require.Equal(t, s.nodes[1:2], s.listFetchers())
+	require.LessOrEqual(t, s.measure(s.nodes[2], 10*time.Second).max, s.roundTrip/2+4*tick)
+}
+
 func TestClaimStaysValidAboveThatOfALyingSibling(t *testing.T) {
 	now := time.Unix(0, 0)
 	machine := New(now, 0)

@@ -135,18 +135,23 @@ func (m *Machine) isTakeoverDue() bool {
 }
 
 // resolveClaims makes this node yield to rival if that has the higher claim and is not behind. Only the reply to a probe
-// shows the rival's present height: other reports may have waited while this node was paused.
+// shows the rival's present height: other reports may have waited while this node was paused. A slower node is often ahead
+// only because it delays the rival's batches, so it does not outbid the rival, and yields once that has caught up.
 func (m *Machine) resolveClaims(rival *source) {
 	isOutbid := cmp.Or(cmp.Compare(rival.status.Claim, m.party.claim), cmp.Compare(m.self.Rank, rival.Rank)) > 0
 	switch {
 	case rival.isPreviousRelease || isOutbid && rival.status.hasNewReply && rival.status.Height >= m.ledger.getEarlierHeight(m.now):
 		m.enterState(Following)
 		m.party.vacancyTime, rival.status.fetchTime = 0, m.now
-	case isOutbid && rival.status.hasNewReply && m.party.claim > 0:
+	case isOutbid && rival.status.hasNewReply && m.party.claim > 0 && !m.isSlowerThan(rival):
 		m.raiseClaim()
 	case isOutbid:
 		m.probeSource(rival)
 	}
+}
+
+func (m *Machine) isSlowerThan(sibling *source) bool {
+	return cmp.Or(compareBools(m.isOverloaded, sibling.status.IsOverloaded), compareLateness(m.timers.GetMean(), sibling.status.TimerLateness)) > 0
 }
 
 // isTooSlow reports whether this node might get the late batches sooner than fetcher does. A fetcher that answers, receives
@@ -182,21 +187,24 @@ func (m *Machine) isTooSlow(fetcher *source) bool {
 	return status.lag.periodCount >= int(factor)*maxLagPeriodCount || m.hasPassed(progressTime+timeout)
 }
 
-// isBetterFetcherThan reports whether this node is a healthy replica node that has what fetcher has, and fetcher is a
-// verifier, is overloaded, or waits much longer for a core.
+// isBetterFetcherThan reports whether this node is a healthy replica node, and fetcher is overloaded. Or this node has
+// what fetcher has, and that is a verifier or waits much longer for a core.
 func (m *Machine) isBetterFetcherThan(fetcher *source) bool {
 	status := &fetcher.status
-	if m.self.IsVerifier || m.isOverloaded || m.ledger.height < status.Height {
+	switch {
+	case m.self.IsVerifier || m.isOverloaded:
 		return false
+	case status.IsOverloaded && m.ledger.height+maxSubscriptionGap >= status.Height, fetcher.IsVerifier && m.ledger.height >= status.Height:
+		return m.hasPassed(m.party.rejectionTime + rejectionPeriod)
 	}
-	return fetcher.IsVerifier && m.hasPassed(m.party.rejectionTime+rejectionPeriod) || m.hasPassed(m.party.rejections.endTime) &&
-		(status.IsOverloaded || m.timers.isSettled() && compareLateness(m.timers.GetMean(), status.TimerLateness) < 0 && m.countPredecessors() == 0)
+	return m.ledger.height >= status.Height && m.hasPassed(m.party.rejections.endTime) &&
+		m.timers.isSettled() && compareLateness(m.timers.GetMean(), status.TimerLateness) < 0 && m.countPredecessors() == 0
 }
 
 func (m *Machine) rejectFetcher(fetcher *source) {
 	fetcher.status.rejectedClaim = fetcher.status.Claim
 	// One that answers, but keeps its batches, would stay ahead and outbid this node.
-	if fetcher.isPreviousRelease || !fetcher.status.isProbed && fetcher.status.Height > m.ledger.height {
+	if fetcher.isPreviousRelease || !fetcher.status.isProbed && !fetcher.status.IsOverloaded && fetcher.status.Height > m.ledger.height {
 		m.recordFailure(fetcher)
 	}
 	m.party.rejectionTime = m.now

@@ -87,6 +87,9 @@ func (network *network) launchPacket(launched packet) {
 	channel := launched.channel
 	roundTrip := network.getRoundTrip(channel.sender, channel.receiver)
 	launched.arrivalTime = network.now + roundTrip/2
+	if channel.receiver.Kind == Sibling {
+		launched.arrivalTime += channel.sender.relayDelay
+	}
 	for channel.sender.Kind != channel.receiver.Kind && network.random.Float64() < network.lossRate {
 		launched.arrivalTime += roundTrip
 	}

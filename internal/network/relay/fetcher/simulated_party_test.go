@@ -26,6 +26,8 @@ type conditions struct {
 	// bytesPerSecond limits each of its connections across the link.
 	bytesPerSecond int
 	extraRoundTrip time.Duration
+	// relayDelay delays what a party node sends to its siblings.
+	relayDelay time.Duration
 	// lag delays a log node's copy of the log. It announces overstatedHeight more batches than it has.
 	lag                      time.Duration
 	overstatedHeight         proof.Height

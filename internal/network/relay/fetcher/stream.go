@@ -131,7 +131,7 @@ func (m *Machine) startRace() {
 		stream.race, stream.lag = race{kind: raceForLead, challenger: next, startTime: m.now, height: next.status.Height}, lagTrend{}
 	} else if next = m.findTrialSource(); next != nil && stream.lag.startTime == 0 {
 		stream.race = race{kind: raceForDelay, challenger: next, startTime: m.now}
-	} else if next = m.findBestSource(isLogNode); next != nil && next != stream.source && m.isResponsive(next) && !m.isPenalized(next) && m.isWorthAMove(next) &&
+	} else if next = m.findBestSource(isLogNode); next != nil && next != stream.source && m.isResponsive(next) && m.isWorthAMove(next) &&
 		(m.hasPassed(stream.lateTime+lagPeriod) || !isLogNode(stream.source)) { // A second stream would slow one that is catching up.
 		stream.race = race{kind: raceForPreference, challenger: next, startTime: m.now}
 	} else {
@@ -153,6 +153,9 @@ func (m *Machine) startRace() {
 // isWorthAMove keeps a stream on an adequate follower unless preferred is about as fast, so that it does not alternate.
 func (m *Machine) isWorthAMove(preferred *source) bool {
 	current := m.stream.source
+	if m.isPenalized(preferred) { // The leader's streams delay the commits of all parties.
+		return current == m.findLeader() && !m.isSuspect(preferred) && m.hasPassed(m.preferenceTime+minPenaltyDuration)
+	}
 	return !m.isFollower(current) || m.hasPassed(m.preferenceTime+maxTrialInterval) &&
 		(m.isPenalized(current) || preferred.status.TimerLateness <= current.status.TimerLateness+minLatenessGain/3)
 }
