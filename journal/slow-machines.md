@@ -57,6 +57,26 @@ The comparison of replay costs stays, because only it tells a slow machine with 
 
 A node at half speed with pauses of 5 does not withdraw. On a quiet machine that costs the pool 3 to 8.
 
+## On the full topology
+
+The next run had more steal time: a median of 0.7 cores at the replica nodes instead of 0.4, and up to 3.7 at the busiest party. Its overall p99 was 195 at 10,000 tx/s. Each cell has the median and the 90th percentile of the generators' p99s.
+
+| Steal time of the generator's VM | Generators at 10,000 tx/s | 10,000 tx/s | 20,000 | 35,000 |
+|---|--:|--:|--:|--:|
+| Under 1 core, and under 1.5 at its siblings | 49 | 76; 119 | 81; 123 | 102; 211 |
+| Under 1 core, beside a sibling with 1.5 or more | 25 | 76; 123 | 90; 155 | 102; 253 |
+| 1 to 2 cores | 25 | 137; 194 | 177; 430 | 197; 1,139 |
+| 2 or more | 21 | 216; 299 | 261; 471 | 281; 11,731 |
+
+So a slow sibling no longer shows, and the two followers with the most steal time sent 1 and 2 MB/s of 145. **The remaining tail at low rates is the generators' own**: most in the last row had moved all their clients.
+Moving gains them nothing at those rates, because each statement then crosses their VM's tunnel. The logs showed three defects:
+
+| Defect | Effect | Fix |
+|---|---|---|
+| A withdrawn fetcher kept its role. Earlier rejections delayed the next by up to 64 s, and it outbid a successor whose batches it delayed itself | A healthy sibling had a p99 of 2.9 s. One such fetcher stayed for 20 s | It is rejected every 2 s, and a slower node never raises its claim |
+| Two nodes stayed withdrawn while the third became slower than they were | That party committed almost nothing for over 5 s | They return after 1 s of that |
+| The follower with most streams became the leader, and kept them, because its parties had penalized all the others | It sent 298 MB/s at 50,000 tx/s | Streams leave the leader also for a penalized follower |
+
 ## Not built
 
 - **A stream for each replica node**, or a standing second stream. The followers' tunnels already use a core each, and the relay costs a healthy node 1 to 2.

@@ -27,6 +27,8 @@ const (
 	// if it had recovered within stablePeriodCount periods, because a node without clients looks better than it is.
 	minRecoveryPeriodCount, maxRecoveryPeriodCount = 20, 160
 	relapsePeriodCount, stablePeriodCount          = 3, 240
+	// urgentPeriodCount periods suffice in which its siblings are late, and no better than itself.
+	urgentPeriodCount = 4
 )
 
 // Load is a node's work at one instant.
@@ -120,9 +122,12 @@ func (detector *slownessDetector) endPeriod(sibling health) health {
 	if delay > limit {
 		detector.slowPeriods |= 1
 	}
-	if detector.isSlow && delay > limit {
+	switch {
+	case detector.isSlow && delay > limit:
 		detector.creditCount = max(0, detector.creditCount-relapsePeriodCount)
-	} else {
+	case detector.isSlow && sibling.delay >= max(delay, maxClientDelay):
+		detector.creditCount += detector.recoveryPeriodCount / urgentPeriodCount
+	default:
 		detector.creditCount++
 	}
 	switch {

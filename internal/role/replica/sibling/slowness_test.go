@@ -102,6 +102,16 @@ func TestRelapseDoublesTheRecovery(t *testing.T) {
 	require.InDelta(t, 5, measureRecovery(), 1)
 }
 
+func TestSlowNodeReturnsSoonIfItsSiblingsAreNoBetter(t *testing.T) {
+	detector := slownessDetector{isSlow: true, recoveryPeriodCount: maxRecoveryPeriodCount}
+	for range urgentPeriodCount {
+		require.True(t, detector.isSlow)
+		detector.addSample(minPeriodDuration, 0, Load{ReplayDelay: 50 * time.Millisecond})
+		detector.endPeriod(health{delay: 60 * time.Millisecond})
+	}
+	require.False(t, detector.isSlow)
+}
+
 func TestConditionsForMovingClients(t *testing.T) {
 	healthy := siblingSummary{attachedCount: 2, healthyCount: 1}
 	overloaded := siblingSummary{2, 2, health{queueDelay: 100 * time.Millisecond}}
@@ -123,9 +133,7 @@ func TestConditionsForMovingClients(t *testing.T) {
 		{slow, true, overloaded, MinMovedConnectionCount, 1, LeftCommitPath},
 		{slow, true, healthy, MinMovedConnectionCount, overloadPeriodCount - 1, LeftCommitPath},
 		{slow, true, healthy, MinMovedConnectionCount, 1, MovingClients},
-		{slow, true, siblingSummary{attachedCount: 1}, 0, maxGracePeriodCount, MovingClients},
-		{slow, true, siblingSummary{attachedCount: 1}, 0, 1, Serving},
-		{slow, true, healthy, 0, 1, LeftCommitPath},
+		{slow, true, siblingSummary{attachedCount: 1}, 0, 1, MovingClients},
 		{slow, true, siblingSummary{}, 0, 1, Serving},
 		{slow, true, healthy, 0, 1, LeftCommitPath},
 		{health{}, false, healthy, 0, 1, Serving},

@@ -13,8 +13,6 @@ const (
 	healthLifetime = 4 * minPeriodDuration
 	// previousReleaseDelay replaces the delay of a sibling that reports no health. It detaches itself while it lacks CPU time.
 	previousReleaseDelay = 15 * time.Millisecond
-	// maxGracePeriodCount is how many periods a withdrawal outlasts the last healthy sibling.
-	maxGracePeriodCount = 20
 	// minOverloadDelay is the least health.queueDelay of a sibling that has taken more clients than it can serve.
 	minOverloadDelay = 25 * time.Millisecond
 	// After that, the node moves no clients for overloadPeriodCount periods.
@@ -47,21 +45,16 @@ type siblingSummary struct {
 // withdrawalState does no I/O. The zero value is Serving.
 type withdrawalState struct {
 	withdrawal Withdrawal
-	// unsupportedPeriodCount counts the consecutive periods without a healthy sibling.
-	unsupportedPeriodCount int
 	// blockedPeriodCount more periods pass before the node moves clients again.
 	blockedPeriodCount int
 }
 
 // endPeriod moves clients only while the node still shows its slowness, and a sibling would serve them sooner.
 func (state *withdrawalState) endPeriod(own health, wasPeriodSlow bool, connectionCount int, siblings siblingSummary) {
-	if state.unsupportedPeriodCount++; siblings.healthyCount > 0 {
-		state.unsupportedPeriodCount = 0
-	}
 	state.blockedPeriodCount = max(0, state.blockedPeriodCount-1)
 	areSiblingsOverloaded := siblings.queueDelay > max(minOverloadDelay, own.delay+own.queueDelay)
 	switch {
-	case !own.isSlow || siblings.attachedCount == 0 || state.unsupportedPeriodCount > maxGracePeriodCount:
+	case !own.isSlow || siblings.attachedCount == 0:
 		state.withdrawal = Serving
 	case siblings.healthyCount == 0:
 	case state.withdrawal == MovingClients && areSiblingsOverloaded:
