@@ -146,8 +146,14 @@ func (dispatcher *Dispatcher) pollEvents(events []unix.EpollEvent) {
 
 // readEvents returns the number of events that it stored. It does not wait.
 func readEvents(epollDescriptor int, events []unix.EpollEvent) int {
-	for {
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epollDescriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	return waitForEvents(epollDescriptor, events, 0)
+}
+
+// waitForEvents is readEvents with a timeout in whole milliseconds. It keeps the caller's processor. A signal, such as the
+// one with which the runtime preempts a goroutine, ends the wait.
+func waitForEvents(epollDescriptor int, events []unix.EpollEvent, timeout time.Duration) int {
+	for ; ; timeout = 0 {
+		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epollDescriptor), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), uintptr(timeout.Milliseconds()), 0, 0)
 		if errno == 0 {
 			return int(count)
 		} else if errno != unix.EINTR {

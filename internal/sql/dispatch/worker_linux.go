@@ -91,9 +91,10 @@ func (dispatcher *Dispatcher) runWorker(current *worker) {
 
 // runReadySockets needs the mutex, and releases it during each handler.
 func (dispatcher *Dispatcher) runReadySockets(current *worker) {
-	for {
+	for isParked := false; ; {
 		if dispatcher.ready.countSockets() == 0 {
-			isReady := dispatcher.pollUntilReady(current)
+			// A handler that parks has usually woken the goroutine that it waits for, which should get this processor.
+			isReady := dispatcher.pollUntilReady(current, !isParked)
 			if !isReady {
 				return
 			}
@@ -114,7 +115,7 @@ func (dispatcher *Dispatcher) runReadySockets(current *worker) {
 			running.socket, running.isOverdue = socket, isOverdue
 		}
 		dispatcher.unlockAndWakeSuccessor(current)
-		isParked := running.runUntilParked(now)
+		isParked = running.runUntilParked(now)
 		dispatcher.mutex.Lock()
 		if !isParked && current.spare == nil {
 			current.spare = running

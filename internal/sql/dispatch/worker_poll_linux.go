@@ -10,22 +10,25 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/priority"
 )
 
-// Waking a sleeping thread takes several times as long as a point statement, above all in a virtual machine.
-// So a worker without a ready socket polls for busyPollDuration before it sleeps.
+// Waking a sleeping thread takes several times as long as a point statement, above all in a virtual machine, and a request
+// that passes through the Go runtime's poller wakes two or three. So up to maxPollerCount workers without a ready socket keep their
+// processors and wait for the next request themselves. They spin if the process has threads to spare, and otherwise block.
 const (
+	maxPollerCount   = 2
 	busyPollDuration = 300 * time.Microsecond
-	// reservedThreadCount threads never poll, because replay and the messages between nodes need them.
+	// blockingPollTimeout bounds the time for which a blocked worker keeps other goroutines from its processor.
+	blockingPollTimeout = time.Millisecond
+	// reservedThreadCount threads never spin, because replay and the messages between nodes need them.
 	reservedThreadCount = 4
-	maxBusyPollerCount  = 2
 )
 
-// computeBusyPollerLimit returns how many workers may poll at once in a process with threadCount as its GOMAXPROCS.
+// computeBusyPollerLimit returns how many workers may spin at once in a process with threadCount as its GOMAXPROCS.
 func computeBusyPollerLimit(threadCount int) int {
-	return min(max(threadCount-reservedThreadCount, 0)/2, maxBusyPollerCount)
+	return min(max(threadCount-reservedThreadCount, 0)/2, maxPollerCount)
 }
 
 // pollUntilReady reports whether a socket has become ready. It needs the mutex, and releases it meanwhile.
-func (dispatcher *Dispatcher) pollUntilReady(current *worker) bool {
+func (dispatcher *Dispatcher) pollUntilReady(current *worker, allowsBlockingPoll bool) bool {
 	for !dispatcher.isClosed && dispatcher.pollInterval.Load() != 0 {
 		if dispatcher.pollerCount.Load() > 0 || !hasSpareProcessor() {
 			return false
@@ -35,7 +38,9 @@ func (dispatcher *Dispatcher) pollUntilReady(current *worker) bool {
 			return true
 		}
 	}
-	if dispatcher.isClosed || int(dispatcher.pollerCount.Load()) >= dispatcher.busyPollerLimit {
+	pollerCount := int(dispatcher.pollerCount.Load())
+	canSpin := pollerCount < dispatcher.busyPollerLimit
+	if dispatcher.isClosed || pollerCount >= maxPollerCount || !canSpin && (!allowsBlockingPoll || !hasSpareProcessor()) {
 		return false
 	}
 	dispatcher.pollerCount.Add(1)
@@ -43,7 +48,13 @@ func (dispatcher *Dispatcher) pollUntilReady(current *worker) bool {
 	dispatcher.updateNotifications()
 	// Each poller takes one event, so that concurrent requests run on different threads.
 	var events [1]unix.EpollEvent
-	eventCount := dispatcher.spinForEvents(current, events[:])
+	var eventCount int
+	if canSpin {
+		eventCount = dispatcher.spinForEvents(current, events[:])
+	} else {
+		eventCount = waitForEvents(dispatcher.epollDescriptor, events[:], blockingPollTimeout)
+		current.timeSliceEnd = time.Now().Add(minTimeSliceDuration) // The spare processor has served the rest of the process.
+	}
 	dispatcher.pollerCount.Add(-1)
 	hasUnreportedEvents := dispatcher.updateNotifications()
 	dispatcher.mutex.Lock()
