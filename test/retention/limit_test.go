@@ -283,3 +283,23 @@ func TestReplicaNodePassesABacklogAboveItsLimitWhileItsVerifierIsDown(t *testing
 	require.Equal(t, n.queryText(complete, query), n.queryText(db, query))
 	require.NoError(t, n.checkLimits(prunedNode))
 }
+
+func TestFewLargeRowsAndManySmallTablesStayWithinTheLimit(t *testing.T) {
+	t.Parallel()
+	const tableCount = 64
+	n := startLimitedNetwork(t, "file://"+t.TempDir(), 2)
+	db, complete := n.OpenDB(prunedNode), n.OpenDB(completeNode)
+	for id := range tableCount {
+		n.executeWhenAccepted(db, fmt.Sprintf("CREATE TABLE IF NOT EXISTS small%d (id INT PRIMARY KEY, body LONGTEXT)", id))
+		n.executeWhenAccepted(db, fmt.Sprintf("INSERT INTO small0 VALUES (%d, REPEAT('%[1]d.', 300000))", id))
+		n.executeWhenAccepted(db, fmt.Sprintf("INSERT INTO small%d VALUES (-1, REPEAT('%[1]d,', 100000))", id))
+		n.requireLimits()
+	}
+	n.restartNodes(prunedNode)
+	db = n.OpenDB(prunedNode)
+	n.executeWhenAccepted(db, "UPDATE small0 SET body = CONCAT(body, 'x') WHERE id = 3")
+	n.waitForQuorum(ownVerifier, completeNode)
+	for _, query := range []string{"SELECT SUM(CRC32(body)) FROM small0", "SELECT SUM(CRC32(body)) FROM small7"} {
+		require.Equal(t, n.queryText(complete, query), n.queryText(db, query))
+	}
+}

@@ -2,7 +2,6 @@ package state_test
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/base/durable/crashfs"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -202,7 +200,9 @@ func TestSealedPrunedAndJoinedStoresMigrateToObjects(t *testing.T) {
 		},
 	} {
 		shared, disk := newBucket(t), vfs.NewMem()
-		store := shared.openStore(prepare(shared, disk))
+		options := shared.addArchive(prepare(shared, disk))
+		options.MaxLocalBytes = 16 << 20 // The last versions of each table then stay local, so no new stub appears.
+		store := &coldStore{statetest.OpenWithOptions(t, options), t, options}
 		complete.copyHeights(store.Store, complete.Height())
 		store.evictAll()
 		for _, suffix := range []string{recordlog.SegmentSuffix, ".sealed"} {
@@ -481,20 +481,47 @@ func TestChangesReadTheirColdPredecessorsAhead(t *testing.T) {
 
 func TestTableWithFewLargeVersionsIsEvicted(t *testing.T) {
 	t.Parallel()
-	store := newBucket(t).openSealedStore(vfs.NewMem())
+	shared := newBucket(t)
+	store, complete := shared.openSealedStore(vfs.NewMem()), statetest.Open(t, vfs.NewMem())
 	schema := createTable(t, store.Store)
+	createTable(t, complete)
 	var inserts []state.Write
 	for id := range 8 {
 		inserts = append(inserts, statetest.NewWrite(schema, id, 0, make([]byte, store.options.MaxLocalBytes/4)))
 	}
-	commitBeforeWindow(t, []*state.Store{store.Store}, schema, inserts)
-	store.evictAll()
-	store.sealAll()
-	var violation error
-	if actual := store.countLocalBytes(); uint64(actual) > store.options.MaxLocalBytes {
-		violation = fmt.Errorf("expected at most %d local bytes, actual %d", store.options.MaxLocalBytes, actual)
+	requireEvicted := func(writes []state.Write) {
+		commitBeforeWindow(t, []*state.Store{store.Store, complete}, schema, writes)
+		store.evictAll()
+		store.sealAll()
+		require.NoError(t, store.options.Archive.Upload(t.Context()))
+		require.Less(t, uint64(store.countLocalBytes()), store.options.MaxLocalBytes/4)
+		for expected, err := range complete.ReadVersions(schema.ID, 0, proof.VersionIndex(complete.Snapshot().VersionCount(schema.ID))) {
+			actual, readErr := store.ReadVersion(schema.ID, expected.Index)
+			require.NoError(t, errors.Join(err, readErr))
+			require.Equal(t, expected.Encoded, actual.Encoded)
+		}
+		require.NoError(t, scrubStore(store.Store, nil))
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/last-versions-cannot-leave.md", violation)
+	requireEvicted(inserts[:5])
+	requireEvicted(inserts[5:])
+
+	paths, _ := shared.listObjects("")
+	for _, path := range paths {
+		if strings.HasSuffix(path, ".zst") {
+			require.NoError(t, shared.Remove(path))
+		}
+	}
+	store.evictAll()
+	repairCount := 0
+	require.NoError(t, scrubStore(store.Store, func(damage *state.DamageError) error {
+		repairCount++
+		return store.Repair(damage, statetest.Peer{Store: complete})
+	}))
+	require.Positive(t, repairCount)
+
+	requireEvicted(listInserts(schema, recordlog.PrefixAlignment+8)[8:])
+	stubs, _ := listLogFiles(t, store.options.FS, "table-64.records.sealed")
+	require.Empty(t, stubs, "an object has the versions now")
 }
 
 func TestVersionScanReadsWholeObjects(t *testing.T) {

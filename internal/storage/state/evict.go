@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,42 @@ func (store *Store) Evict(maxHeight proof.Height, isUrgent bool) (err error) {
 			err = errors.Join(err, fmt.Errorf("evict table=%d: %w", target.id, target.reportReadError(tableErr)))
 		}
 	}
+	if isUrgent && store.options.MaxLocalBytes > 0 {
+		err = errors.Join(err, store.sealLastVersions(manifests.tables))
+	}
 	return errors.Join(err, store.removeReplacedSegments())
+}
+
+// sealLastVersions is for the versions of each table that fill no object. If they take a large share of the limit, it seals the largest
+// files of them. That is the last resort, because no other node shares those objects, and nothing deletes them. It requires pruneMutex.
+func (store *Store) sealLastVersions(manifests []tableManifest) error {
+	const maxShareDivisor, minTableBytes = 8, 16 << 10
+	type candidate struct {
+		log       *recordlog.Log
+		extent    *recordlog.Extent
+		byteCount uint64
+	}
+	var candidates []candidate
+	var totalBytes uint64
+	for index := range manifests {
+		target, extent := store.Snapshot().getCounts(manifests[index].id).table, &manifests[index].extent
+		byteCount, end := target.log.CountLocalBytes(extent), alignToPrefix(extent.RecordCount())
+		if byteCount < minTableBytes || keepsLiveVersions(target.id) || target.cold.End() < end && !target.isDiscarded() {
+			continue
+		}
+		// Eviction still has work to do if the offloaded versions fill a chunk.
+		if offloadedBytes, err := target.log.CountBytes(target.log.GetPrefix().End(), end); err == nil && offloadedBytes < store.options.ChunkBytes {
+			candidates, totalBytes = append(candidates, candidate{target.log, extent, byteCount}), totalBytes+byteCount
+		}
+	}
+	slices.SortFunc(candidates, func(left, right candidate) int { return cmp.Compare(right.byteCount, left.byteCount) })
+	for ; totalBytes > store.options.MaxLocalBytes/maxShareDivisor; candidates = candidates[1:] {
+		if err := candidates[0].log.SealRecords(context.Background(), candidates[0].extent); err != nil {
+			return fmt.Errorf("seal the last versions of a table: %w", err)
+		}
+		totalBytes -= candidates[0].byteCount
+	}
+	return nil
 }
 
 func (target *tableStore) isSmall(manifest *tableManifest) bool {

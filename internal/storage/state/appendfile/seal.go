@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"time"
 
@@ -40,6 +41,41 @@ func (file *File) SealBefore(ctx context.Context, offset uint64) (isDone bool, _
 		sealedBytes += chunk.End - start
 	}
 	return false, nil
+}
+
+// SealedEnd returns the offset up to which SealBefore has found no local chunk. The caller serializes it with that.
+func (file *File) SealedEnd() uint64 { return file.sealedEnd }
+
+// SealAllBefore is SealBefore that first ends the last chunk, so that only the last block before size stays. The owner must have stored size durably.
+func (file *File) SealAllBefore(ctx context.Context, size uint64) (err error) {
+	start := (size - 1) / BlockSize * BlockSize
+	if err := file.splitLastChunk(start); err != nil {
+		return err
+	}
+	for isDone := false; !isDone && err == nil; {
+		isDone, err = file.SealBefore(ctx, start)
+	}
+	return err
+}
+
+// splitLastChunk starts a chunk at offset, if that is within the last one.
+func (file *File) splitLastChunk(offset uint64) error {
+	file.flushMutex.Lock()
+	defer file.flushMutex.Unlock()
+	size := file.FlushedSize()
+	if err := file.chunks.DiscardFrom(size); err != nil {
+		return err
+	} else if chunk := file.chunks.FindChunk(offset); chunk.Start == offset || chunk.End < size {
+		return nil
+	}
+	err := file.directory.WriteFile(file.chunks.FormatName(offset), func(output io.Writer) error {
+		_, err := io.Copy(output, io.NewSectionReader(flushedBytes{file}, int64(offset), int64(size-offset)))
+		return err
+	})
+	if err == nil {
+		file.chunks.AddChunk(offset)
+	}
+	return err
 }
 
 func (file *File) getPath(name string) string {

@@ -149,6 +149,16 @@ func (log *Log) SealPrefix(ctx context.Context) (isDone bool, err error) {
 	return log.records.SealBefore(ctx, log.prefix.Load().RecordBytes)
 }
 
+// CountLocalBytes returns an upper bound for the records in extent that follow the prefix, and that SealRecords has not moved.
+func (log *Log) CountLocalBytes(extent *Extent) uint64 {
+	return extent.RecordBytes - min(extent.RecordBytes, max(log.prefix.Load().RecordBytes, log.records.SealedEnd()))
+}
+
+// SealRecords moves all but the last block of the records in a durable extent to the archive. They stay readable.
+func (log *Log) SealRecords(ctx context.Context, extent *Extent) error {
+	return log.records.SealAllBefore(ctx, extent.RecordBytes)
+}
+
 // UnsealRecords is appendfile.File.Unseal for the records file.
 func (log *Log) UnsealRecords(offset, length uint64) error { return log.records.Unseal(offset, length) }
 
