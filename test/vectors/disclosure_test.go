@@ -100,7 +100,11 @@ func TestVerifiersAgreeOnErasuresAndDroppedColumns(t *testing.T) {
 	query.FromHeight = 0
 
 	for expected, edit := range map[string]func(*claim.RowsDocument){
-		"table=34":      func(document *claim.RowsDocument) { document.Erasures.Requests[0].Encoded[1] ^= 1 },
+		"table=34": func(document *claim.RowsDocument) {
+			request := &document.Erasures.Requests[0]
+			request.Encoded = slices.Clone(request.Encoded) // It aliases the store's memory.
+			request.Encoded[1] ^= 1
+		},
 		"another batch": func(document *claim.RowsDocument) { document.Erasures.Requests[0].Batch = document.Batch },
 		"no request":    func(document *claim.RowsDocument) { document.Erasures.Requests = []claim.ErasureRequestProof{} },
 		"out of order": func(document *claim.RowsDocument) {
