@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -18,9 +19,9 @@ const adminKeyUsage = "file with the party's administration key"
 func init() { registerCommand(newKeyCommand) }
 
 func newKeyCommand() *cobra.Command {
-	return newCommandGroup("key", "Generate an organization's keys; rotate, revoke or add a party's nodes",
+	return newCommandGroup("key", "Generate an organization's keys; rotate, revoke, add or move a party's nodes",
 		newKeyInitPartyCommand(), newKeyInitLogCommand(), newKeyGenerateCommand(),
-		newKeyRotateCommand(), newKeyRevokeCommand(), newKeyAddCommand(), newKeyCertifyCommand(), newKeyRotateSecretCommand())
+		newKeyRotateCommand(), newKeyRevokeCommand(), newKeyAddCommand(), newKeyMoveCommand(), newKeyCertifyCommand(), newKeyRotateSecretCommand())
 }
 
 type keyReport struct {
@@ -123,29 +124,59 @@ func newKeyRevokeCommand() *cobra.Command {
 	})
 }
 
+// nodeChangeReport is a changeReport with the operator's next step.
+type nodeChangeReport struct {
+	changeReport
+	nextStep string
+}
+
+func (report nodeChangeReport) String() string {
+	return report.changeReport.String() + "\n" + report.nextStep
+}
+
 func newKeyAddCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "add NODE --role ROLE --address HOST:PORT --public-key KEY --possession-proof PROOF --config FILE --admin-key FILE",
-		Short: "Add a node to the party",
+		Use:   "add NODE --role ROLE --address HOST:PORT --output DIR --config FILE --admin-key FILE",
+		Short: "Add a node to the party, and write the files with which it starts",
 		Args:  cobra.ExactArgs(1),
 	}
+	var addition governance.NodeAddition
 	role, address := addRequiredFlag(command, "role", "replica or verifier"), addRequiredFlag(command, "address", "address at which other nodes reach the node")
-	publicKey := addRequiredFlag(command, "public-key", "first line of 'vinterdb key generate --party'")
-	proofText := command.Flags().String("possession-proof", "", "its second line, required from format version 4")
+	flags := command.Flags()
+	flags.StringVar(&addition.OutputDirectory, "output", "", "directory for the node's key, configuration, membership file, secrets and certificate")
+	flags.StringVar(&addition.AuthorityDirectory, "ca-directory", "", "directory of ca.crt and ca.key, for a party with TLS (default that of --admin-key)")
+	publicKey := flags.String("public-key", "", "first line of 'vinterdb key generate --party', for a key that stays on the node's machine (default a new key)")
+	proofText := flags.String("possession-proof", "", "its second line, required from format version 4")
 	return setAdminAction(command, runningNodeUsage, func(admin governance.PartyAdmin, arguments []string) (fmt.Stringer, error) {
-		added := governance.NodeDescriptor{Name: arguments[0], Role: proof.Role(*role), Address: *address}
-		if err := added.PublicKey.UnmarshalText([]byte(*publicKey)); err != nil {
+		addition.Node = governance.NodeDescriptor{Name: arguments[0], Role: proof.Role(*role), Address: *address}
+		addition.AuthorityDirectory = cmp.Or(addition.AuthorityDirectory, filepath.Dir(flags.Lookup("admin-key").Value.String()))
+		if err := addition.Node.PublicKey.UnmarshalText([]byte(*publicKey)); err != nil && *publicKey != "" {
 			return nil, fmt.Errorf("--public-key: %w", err)
 		}
-		var possessionProof *proof.Signature
 		if *proofText != "" {
-			possessionProof = new(proof.Signature)
-			if err := possessionProof.UnmarshalText([]byte(*proofText)); err != nil {
+			addition.PossessionProof = new(proof.Signature)
+			if err := addition.PossessionProof.UnmarshalText([]byte(*proofText)); err != nil {
 				return nil, fmt.Errorf("--possession-proof: %w", err)
 			}
 		}
-		height, err := admin.AddNode(command.Context(), added, possessionProof)
-		return changeReport{height}, err
+		height, err := admin.AddNode(command.Context(), addition)
+		nextStep := fmt.Sprintf("Copy %s to the node's machine, and run there: vinterdb %s --config %s.toml", addition.OutputDirectory, *role, arguments[0])
+		if addition.OutputDirectory == "" {
+			nextStep = "The node needs a configuration and a membership file. Repeat this command with --output to write them."
+		} else if *publicKey != "" {
+			nextStep += fmt.Sprintf("\nIts key belongs in that directory as %s.key.", arguments[0])
+		}
+		return nodeChangeReport{changeReport{height}, nextStep}, err
+	})
+}
+
+func newKeyMoveCommand() *cobra.Command {
+	command := &cobra.Command{Use: "move NODE --address HOST:PORT --config FILE --admin-key FILE", Short: "Change the address of one of the party's nodes", Args: cobra.ExactArgs(1)}
+	address := addRequiredFlag(command, "address", "new address at which other nodes reach the node")
+	return setAdminAction(command, runningNodeUsage, func(admin governance.PartyAdmin, arguments []string) (fmt.Stringer, error) {
+		height, membershipPath, err := admin.MoveNode(command.Context(), arguments[0], *address)
+		return nodeChangeReport{changeReport{height}, fmt.Sprintf("Make %s the node's membership file, and restart it at the new address.\n"+
+			"If its host changes, also change http.listen and sql.listen, and run `vinterdb key certify`.", membershipPath)}, err
 	})
 }
 

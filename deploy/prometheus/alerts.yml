@@ -52,3 +52,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has less than 15% free disk space"}
+      - alert: VinterDBCertificateExpiring
+        expr: vinterdb_certificate_remaining_seconds < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The TLS certificate of {{ $labels.instance }} expires within 30 days"}

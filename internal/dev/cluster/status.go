@@ -102,6 +102,11 @@ func WriteStatusTable(output io.Writer, results []StatusResult) error {
 		}
 	}
 	fmt.Fprint(table, alarms.String())
+	for _, result := range results {
+		if result.CertificateWarning != "" {
+			fmt.Fprintf(table, "\nWARNING: %s: %s\n", display.EscapeText(result.Name), display.EscapeText(result.CertificateWarning))
+		}
+	}
 	if index := slices.IndexFunc(results, func(result StatusResult) bool { return result.Warning != "" }); index >= 0 {
 		fmt.Fprintf(table, "\nWARNING: %s\n", display.EscapeText(results[index].Warning))
 	}

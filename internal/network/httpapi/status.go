@@ -1,9 +1,11 @@
 package httpapi
 
 import (
+	"math"
+	"time"
+
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/proof"
-	"math"
 )
 
 // Status is the body of GET /v1/status. A role's status source fills the fields from Height on; the
@@ -18,6 +20,9 @@ type Status struct {
 	SupportedFormatVersion uint32 `json:"supported_format_version"`
 	// Warning describes a weakness of the active format version.
 	Warning string `json:"warning,omitempty"`
+	// CertificateExpiry is that of the TLS certificate for SQL and HTTP clients, if any. CertificateWarning is set once it is near.
+	CertificateExpiry  time.Time `json:"certificate_expiry,omitzero"`
+	CertificateWarning string    `json:"certificate_warning,omitempty"`
 	// Alarms are the integrity alarms that no operator has acknowledged. An outage is never an alarm.
 	Alarms []alarmstore.Alarm `json:"alarms"`
 	// Throttles are the parties that the log leader slows. A log node knows them only while it leads.

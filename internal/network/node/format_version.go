@@ -6,17 +6,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
-	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
-)
-
-const (
-	// formatWarningDelay lets a starting role load its ledger, which may have activated a later version.
-	formatWarningDelay  = 5 * time.Second
-	formatWarningPeriod = time.Hour
 )
 
 func getFormatWarning(membership *proof.Membership) string {
@@ -30,14 +22,6 @@ func getFormatWarning(membership *proof.Membership) string {
 		return ""
 	}
 	return fmt.Sprintf("format version %d %s; upgrade all nodes, then propose activate-format %d", membership.FormatVersion, weakness, proof.FormatVersion)
-}
-
-func (runtime *Runtime) logFormatWarnings(ctx context.Context) {
-	for delay := formatWarningDelay; notify.Sleep(ctx, delay) == nil; delay = formatWarningPeriod {
-		if warning := getFormatWarning(runtime.Endpoint.Membership()); warning != "" {
-			runtime.Logger.Warn(warning)
-		}
-	}
 }
 
 // CheckFormatSupport asks every node for its supported format version. It returns an error unless the network would

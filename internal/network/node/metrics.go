@@ -63,6 +63,11 @@ func (runtime *Runtime) registerCommonMetrics() {
 	})
 	runtime.RegisterGauge("disk_free_ratio", "Free share of the file system that holds the data directory.", runtime.Disk.GetFreeRatio)
 	runtime.RegisterGauge("disk_full", "1 while this node refuses writes because its disk is almost full.", func() float64 { return convertBool(runtime.Disk.Check() != nil) })
+	if !runtime.certificateExpiry.IsZero() {
+		runtime.RegisterGauge("certificate_remaining_seconds", "Time until the TLS certificate for SQL and HTTP clients expires.", func() float64 {
+			return runtime.certificateExpiry.Sub(runtime.Now()).Seconds()
+		})
+	}
 
 	registerStatusGauge := func(name, help string, getValue func(httpapi.Status) float64) {
 		runtime.RegisterGauge(name, help, func() float64 { return getValue(runtime.GetStatus()) })

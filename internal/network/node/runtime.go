@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -63,7 +64,9 @@ type Runtime struct {
 	// Now is the wall clock, which can jump. Measure durations with the time package instead.
 	Now func() time.Time
 
-	mux                *http.ServeMux
+	mux *http.ServeMux
+	// certificateExpiry is zero without ClientTLS.
+	certificateExpiry  time.Time
 	operatorTokenHash  [sha256.Size]byte
 	throttleSource     atomic.Pointer[func() []admission.Throttle]
 	tokenAuthenticator atomic.Pointer[func(string) (httpapi.Grant, error)]
@@ -191,6 +194,9 @@ func (runtime *Runtime) loadSecrets() error {
 	}
 	if config.TLS != (nodeconfig.TLSConfig{}) {
 		certificate, err := tls.LoadX509KeyPair(config.TLS.CertificateFile, config.TLS.KeyFile)
+		if err == nil {
+			runtime.certificateExpiry, err = findEarliestExpiry(certificate)
+		}
 		if err != nil {
 			return fmt.Errorf("load tls.certificate_file and tls.key_file: %w", err)
 		}
@@ -211,10 +217,8 @@ func (runtime *Runtime) RemoveDataPath(name string) error {
 
 // serve runs the peer and HTTP servers for as long as the role runs.
 func (runtime *Runtime) serve(ctx context.Context, runRole RoleFunc) error {
-	peerAddress := runtime.Config.PeerListen
-	if peerAddress == "" {
-		peerAddress = runtime.Self.Address
-	}
+	current, _ := runtime.Endpoint.Membership().FindNodeByKey(runtime.Self.PublicKey)
+	peerAddress := cmp.Or(runtime.Config.PeerListen, current.Address, runtime.Self.Address)
 	peerListener, err := tcp.Listen(runtime.Config.Machine.Sockets, peerAddress)
 	if err != nil {
 		return err
@@ -257,7 +261,7 @@ func (runtime *Runtime) serve(ctx context.Context, runRole RoleFunc) error {
 		return nil
 	})
 	group.Go(func() error {
-		runtime.logFormatWarnings(serverContext)
+		runtime.logWarnings(serverContext)
 		return nil
 	})
 	group.Go(func() error {

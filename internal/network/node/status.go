@@ -1,11 +1,30 @@
 package node
 
 import (
+	"context"
 	"strings"
+	"time"
 
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
+
+const (
+	// warningDelay lets a starting role load its ledger, which may have activated a later format version.
+	warningDelay  = 5 * time.Second
+	warningPeriod = time.Hour
+)
+
+func (runtime *Runtime) logWarnings(ctx context.Context) {
+	for delay := warningDelay; notify.Sleep(ctx, delay) == nil; delay = warningPeriod {
+		for _, warning := range []string{getFormatWarning(runtime.Endpoint.Membership()), getCertificateWarning(runtime.certificateExpiry, runtime.Now())} {
+			if warning != "" {
+				runtime.Logger.Warn(warning)
+			}
+		}
+	}
+}
 
 // SetStatusSource installs the role's status function, which must be safe for concurrent use. Until
 // then the node reports itself as starting, so the role calls it after it has registered its HTTP handlers.
@@ -39,6 +58,7 @@ func (runtime *Runtime) GetStatus() httpapi.Status {
 	status.Name, status.Role, status.Party = runtime.Self.Name, runtime.Self.Role, runtime.PartyName
 	membership := runtime.Endpoint.Membership()
 	status.NetworkID, status.Warning = membership.NetworkID, getFormatWarning(membership)
+	status.CertificateExpiry, status.CertificateWarning = runtime.certificateExpiry, getCertificateWarning(runtime.certificateExpiry, runtime.Now())
 	status.FormatVersion, status.SupportedFormatVersion = membership.FormatVersion, proof.FormatVersion
 	status.Alarms, status.Throttles = runtime.Alarms.ListActive(), runtime.listThrottles()
 	status.IsArchiveFailing = runtime.Archive != nil && runtime.Archive.IsFailing()

@@ -313,6 +313,10 @@ func (endpoint *Endpoint) dial(ctx context.Context, peer proof.Node, service str
 
 func (endpoint *Endpoint) connectSocket(ctx context.Context, peer proof.Node) (net.Conn, error) {
 	party, _ := endpoint.Membership().FindParty(peer.Party)
+	// The node may have moved since the caller selected it.
+	if index := slices.IndexFunc(party.Nodes, func(member proof.Node) bool { return member.PublicKey == peer.PublicKey }); index >= 0 {
+		peer.Address = party.Nodes[index].Address
+	}
 	address := cmp.Or(endpoint.peerAddresses[party.Name+"/"+peer.Name], endpoint.peerAddresses[peer.Name], peer.Address)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()

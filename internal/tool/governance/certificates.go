@@ -36,7 +36,15 @@ func getTLSFiles(directory, nodeName string) nodeconfig.TLSConfig {
 // IssueCertificate creates or renews a node's certificate for SQL and HTTP clients in directory. It signs with
 // that directory's certificate authority, which it creates if there is none. It returns the files that the node needs.
 func IssueCertificate(directory, nodeName string, hosts []string) (writtenPaths []string, _ error) {
-	authorityFiles := nodeconfig.TLSConfig{CertificateFile: filepath.Join(directory, "ca.crt"), KeyFile: filepath.Join(directory, "ca.key")}
+	return issueCertificate(directory, getTLSFiles(directory, nodeName), nodeName, hosts)
+}
+
+func getAuthorityFiles(directory string) nodeconfig.TLSConfig {
+	return nodeconfig.TLSConfig{CertificateFile: filepath.Join(directory, "ca.crt"), KeyFile: filepath.Join(directory, "ca.key")}
+}
+
+func issueCertificate(authorityDirectory string, files nodeconfig.TLSConfig, nodeName string, hosts []string) (writtenPaths []string, _ error) {
+	authorityFiles := getAuthorityFiles(authorityDirectory)
 	if checkAbsent(authorityFiles.CertificateFile) == nil {
 		template := newCertificateTemplate("VinterDB authority "+rand.Text(), authorityLifetime)
 		template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
@@ -57,7 +65,6 @@ func IssueCertificate(directory, nodeName string, hosts []string) (writtenPaths 
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	files := getTLSFiles(directory, nodeName)
 	writtenPaths = []string{files.CertificateFile}
 	if checkAbsent(files.CertificateFile) == nil && checkAbsent(files.KeyFile) == nil {
 		writtenPaths = append(writtenPaths, files.KeyFile)

@@ -89,7 +89,10 @@ func (admin PartyAdmin) proposeNodes(state *MembershipState, edit func(party *pr
 	return proposal, proposal.Approve(admin.AdminKey)
 }
 
-func (admin PartyAdmin) submitNodes(ctx context.Context, edit func(*MembershipState, *proof.Party) (*proof.Signature, error)) (height proof.Height, err error) {
+// submitNodes returns the height of the change, and all changes up to it. It also submits a change without
+// effect, because only the log knows whether the node's state is current.
+func (admin PartyAdmin) submitNodes(ctx context.Context, edit func(*MembershipState, *proof.Party) (*proof.Signature, error),
+) (height proof.Height, changes []*proof.ConfigChange, err error) {
 	err = retryUntilTimeout(ctx, isOutdatedStateError, func() error {
 		state, err := FetchMembershipState(ctx, admin.Config)
 		if err != nil {
@@ -99,10 +102,11 @@ func (admin PartyAdmin) submitNodes(ctx context.Context, edit func(*MembershipSt
 		if err != nil {
 			return err
 		}
+		changes = append(state.Changes, &proposal.Change)
 		height, err = proposal.Submit(ctx, admin.Config)
 		return err
 	})
-	return height, err
+	return height, changes, err
 }
 
 func findNodeIndex(party *proof.Party, name string) (int, error) {
@@ -122,24 +126,19 @@ func (admin PartyAdmin) RevokeNode(ctx context.Context, name string) (proof.Heig
 	if identity.Self.Name == name {
 		return 0, fmt.Errorf("node %s cannot confirm its own revocation; use the configuration of another node", name)
 	}
-	return admin.submitNodes(ctx, func(_ *MembershipState, party *proof.Party) (*proof.Signature, error) {
+	height, _, err := admin.submitNodes(ctx, func(_ *MembershipState, party *proof.Party) (*proof.Signature, error) {
 		index, err := findNodeIndex(party, name)
-		if err == nil {
-			party.Nodes = slices.Delete(party.Nodes, index, index+1)
+		if err != nil {
+			return nil, err
 		}
-		return nil, err
+		wasVerifier := party.Nodes[index].Role == proof.RoleVerifier
+		party.Nodes = slices.Delete(party.Nodes, index, index+1)
+		if wasVerifier && !slices.ContainsFunc(party.Nodes, func(member proof.Node) bool { return member.Role == proof.RoleVerifier }) {
+			return nil, fmt.Errorf("node %s is the only verifier of party %s, which would stop countersigning; first add its successor with `vinterdb key add`", name, party.Name)
+		}
+		return nil, nil
 	})
-}
-
-// AddNode adds a node, for example in place of a revoked one. Before format version 4, possessionProof may be nil.
-func (admin PartyAdmin) AddNode(ctx context.Context, added NodeDescriptor, possessionProof *proof.Signature) (proof.Height, error) {
-	if _, err := parsePort(added.Address); err != nil {
-		return 0, err
-	}
-	return admin.submitNodes(ctx, func(state *MembershipState, party *proof.Party) (*proof.Signature, error) {
-		party.Nodes = append(party.Nodes, added.buildNode(state.Membership.FindUnusedPartyNodeID(party.ID), party.ID))
-		return possessionProof, nil
-	})
+	return height, err
 }
 
 // RotateKey gives the node that Config describes a new key, and waits until the node uses it. The new

@@ -135,31 +135,40 @@ func planNodeConfigs(descriptor *Descriptor, deployment Deployment) (configs []n
 	}
 	isPortUsed := map[string]bool{}
 	for _, described := range descriptor.Nodes {
-		host, _, _ := net.SplitHostPort(described.Address)
-		port, _ := parsePort(described.Address)
-		for offset := range sqlPortOffset + 1 {
-			address := net.JoinHostPort(host, strconv.Itoa(port+offset))
-			if isPortUsed[address] || port+offset > math.MaxUint16 {
-				return nil, fmt.Errorf("node %s needs the ports %d to %d of %s for peers, HTTP and SQL; choose another port", described.Name, port, port+sqlPortOffset, host)
-			}
-			isPortUsed[address] = true
-		}
-		clientHost, tlsFiles := "127.0.0.1", nodeconfig.TLSConfig{}
-		if deployment.UsesTLS {
-			clientHost, tlsFiles = host, getTLSFiles("", described.Name)
-		}
-		config := nodeconfig.Config{
-			TLS:         tlsFiles,
-			GenesisFile: GenesisFileName, KeyFile: described.Name + ".key", DataDirectory: filepath.Join(cmp.Or(deployment.DataDirectory, defaultDataDirectory), described.Name),
-			HTTP: nodeconfig.HTTPConfig{Listen: net.JoinHostPort(clientHost, strconv.Itoa(port+httpPortOffset)), TokenFile: tokenFileName},
-		}
-		if described.Role != proof.RoleLog {
-			config.PartySecretFile = partySecretFileName
-		}
-		if described.Role == proof.RoleReplica {
-			config.SQL = nodeconfig.SQLConfig{Listen: net.JoinHostPort(clientHost, strconv.Itoa(port+sqlPortOffset)), AdminUser: "admin", AdminPasswordFile: passwordFileName}
+		config, err := planNodeConfig(described, deployment, isPortUsed)
+		if err != nil {
+			return nil, err
 		}
 		configs = append(configs, config)
 	}
 	return configs, nil
+}
+
+// planNodeConfig adds the node's addresses to isPortUsed.
+func planNodeConfig(described NodeDescriptor, deployment Deployment, isPortUsed map[string]bool) (nodeconfig.Config, error) {
+	host, _, _ := net.SplitHostPort(described.Address)
+	port, _ := parsePort(described.Address)
+	for offset := range sqlPortOffset + 1 {
+		address := net.JoinHostPort(host, strconv.Itoa(port+offset))
+		if isPortUsed[address] || port+offset > math.MaxUint16 {
+			return nodeconfig.Config{}, fmt.Errorf("node %s needs the ports %d to %d of %s for peers, HTTP and SQL; choose another port", described.Name, port, port+sqlPortOffset, host)
+		}
+		isPortUsed[address] = true
+	}
+	clientHost, tlsFiles := "127.0.0.1", nodeconfig.TLSConfig{}
+	if deployment.UsesTLS {
+		clientHost, tlsFiles = host, getTLSFiles("", described.Name)
+	}
+	config := nodeconfig.Config{
+		TLS:         tlsFiles,
+		GenesisFile: GenesisFileName, KeyFile: described.Name + ".key", DataDirectory: filepath.Join(cmp.Or(deployment.DataDirectory, defaultDataDirectory), described.Name),
+		HTTP: nodeconfig.HTTPConfig{Listen: net.JoinHostPort(clientHost, strconv.Itoa(port+httpPortOffset)), TokenFile: tokenFileName},
+	}
+	if described.Role != proof.RoleLog {
+		config.PartySecretFile = partySecretFileName
+	}
+	if described.Role == proof.RoleReplica {
+		config.SQL = nodeconfig.SQLConfig{Listen: net.JoinHostPort(clientHost, strconv.Itoa(port+sqlPortOffset)), AdminUser: "admin", AdminPasswordFile: passwordFileName}
+	}
+	return config, nil
 }
