@@ -38,10 +38,10 @@ type link struct {
 	acknowledgementDue, requestDue, readHeightDue, healthDue chan struct{}
 	isConnected                                              bool
 	stop                                                     context.CancelFunc // nil until Run starts the link
-	// health arrived at healthTime.
-	health           health
-	healthTime       time.Time
-	isCurrentRelease bool
+	// health counts for remainingPeriodCount more of this node's periods.
+	health               health
+	remainingPeriodCount int
+	isCurrentRelease     bool
 }
 
 func newLink(peer proof.Node) *link {
@@ -191,7 +191,7 @@ func (group *Group) receiveHeight(conn *transport.Conn) (kind byte, _ proof.Heig
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	if sibling := group.links[conn.Peer().ID]; sibling != nil && kind == frameHealth {
-		sibling.health, sibling.healthTime = received, time.Now()
+		sibling.health, sibling.remainingPeriodCount = received, healthPeriodCount
 	}
 	group.gate.acknowledge(conn.Peer().ID, height)
 	group.releaseDue()

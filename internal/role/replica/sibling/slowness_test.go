@@ -1,6 +1,7 @@
 package sibling
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -110,6 +111,22 @@ func TestSlowNodeReturnsSoonIfItsSiblingsAreNoBetter(t *testing.T) {
 		detector.endPeriod(health{delay: 60 * time.Millisecond})
 	}
 	require.False(t, detector.isSlow)
+}
+
+func TestOwnPausesDoNotOutdateASiblingsHealth(t *testing.T) {
+	group := newUnconnectedGroup(Config{Logger: slog.New(slog.DiscardHandler)})
+	sibling := newLink(proof.Node{ID: 1})
+	sibling.isConnected, sibling.isCurrentRelease, sibling.health, sibling.remainingPeriodCount = true, true, healthySibling, healthPeriodCount
+	group.links[1], group.gate.siblings[1] = sibling, &progress{}
+	runPeriods := func(count int, timerDelay time.Duration) Withdrawal {
+		for range count {
+			group.slowness.addSample(minPeriodDuration+timerDelay, timerDelay, Load{})
+			group.updateWithdrawal(0)
+		}
+		return group.GetWithdrawal()
+	}
+	require.Equal(t, LeftCommitPath, runPeriods(healthPeriodCount, time.Minute))
+	require.Equal(t, Serving, runPeriods(urgentPeriodCount, 0), "the sibling has stayed silent")
 }
 
 func TestConditionsForMovingClients(t *testing.T) {

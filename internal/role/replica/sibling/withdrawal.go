@@ -9,8 +9,8 @@ import (
 
 const (
 	sampleInterval = 20 * time.Millisecond
-	// healthLifetime is how long a sibling's health counts after its arrival.
-	healthLifetime = 4 * minPeriodDuration
+	// A sibling's health counts for healthPeriodCount periods after its arrival, so a node's own pause does not outdate it.
+	healthPeriodCount = 4
 	// previousReleaseDelay replaces the delay of a sibling that reports no health. It detaches itself while it lacks CPU time.
 	previousReleaseDelay = 15 * time.Millisecond
 	// minOverloadDelay is the least health.queueDelay of a sibling that has taken more clients than it can serve.
@@ -92,7 +92,7 @@ func (group *Group) watchSlowness(ctx context.Context) {
 		elapsed, load := time.Since(start), group.config.GetLoad()
 		group.mutex.Lock()
 		if group.slowness.addSample(elapsed, elapsed-sampleInterval, load) {
-			group.updateWithdrawal(time.Now(), load.ConnectionCount)
+			group.updateWithdrawal(load.ConnectionCount)
 		}
 		isSettled = group.slowness.isSettled()
 		group.mutex.Unlock()
@@ -100,7 +100,7 @@ func (group *Group) watchSlowness(ctx context.Context) {
 }
 
 // summarizeSiblings requires the mutex.
-func (group *Group) summarizeSiblings(now time.Time) siblingSummary {
+func (group *Group) summarizeSiblings() siblingSummary {
 	summary := siblingSummary{health: health{delay: maxPeriodDelay, queueDelay: maxPeriodDelay}}
 	for id, sibling := range group.links {
 		if !sibling.isConnected || group.gate.siblings[id].mark != Attached {
@@ -110,7 +110,7 @@ func (group *Group) summarizeSiblings(now time.Time) siblingSummary {
 		reported := sibling.health
 		if !sibling.isCurrentRelease {
 			reported = health{delay: previousReleaseDelay}
-		} else if reported.isSlow || now.Sub(sibling.healthTime) > healthLifetime {
+		} else if reported.isSlow || sibling.remainingPeriodCount == 0 {
 			continue
 		}
 		summary.healthyCount++
@@ -121,11 +121,12 @@ func (group *Group) summarizeSiblings(now time.Time) siblingSummary {
 }
 
 // updateWithdrawal ends a period. It requires the mutex.
-func (group *Group) updateWithdrawal(now time.Time, connectionCount int) {
-	siblings, state := group.summarizeSiblings(now), &group.withdrawalState
+func (group *Group) updateWithdrawal(connectionCount int) {
+	siblings, state := group.summarizeSiblings(), &group.withdrawalState
 	group.health = group.slowness.endPeriod(siblings.health)
 	state.endPeriod(group.health, group.slowness.wasLastPeriodSlow(), connectionCount, siblings)
 	for _, sibling := range group.links {
+		sibling.remainingPeriodCount = max(0, sibling.remainingPeriodCount-1)
 		sendSignal(sibling.healthDue)
 	}
 	if next := state.withdrawal; next != group.GetWithdrawal() {
