@@ -315,7 +315,7 @@ func (endpoint *Endpoint) connectSocket(ctx context.Context, peer proof.Node) (n
 	party, _ := endpoint.Membership().FindParty(peer.Party)
 	// The node may have moved since the caller selected it.
 	if index := slices.IndexFunc(party.Nodes, func(member proof.Node) bool { return member.PublicKey == peer.PublicKey }); index >= 0 {
-		peer.Address = party.Nodes[index].Address
+		peer.Address = cmp.Or(party.Nodes[index].Address, peer.Address)
 	}
 	address := cmp.Or(endpoint.peerAddresses[party.Name+"/"+peer.Name], endpoint.peerAddresses[peer.Name], peer.Address)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
