@@ -38,6 +38,11 @@ func getLoadedID(group int64, s stage) int64 {
 
 // LoadData creates or reuses the tables, loads the initial rows, and fills the model and the pools.
 func (b *Benchmark) LoadData(ctx context.Context) error {
+	if b.target.manifest != nil { // A node may still be catching up with an earlier load.
+		if _, err := b.synchronizeReplicas(ctx); err != nil {
+			return err
+		}
+	}
 	conn, err := dialForMaintenance(ctx, b.target.listDSNs()[0])
 	if err != nil {
 		return err
