@@ -138,7 +138,7 @@ func (pacer *replayPacer) reserveReplayTime(ctx context.Context, body []byte, ro
 	if err != nil || replayTime < minPacedReplayTime {
 		return func(txn.CommitResult) {}, err
 	}
-	if pacer.isQuiet() {
+	if replayTime < maxReplayTimeInFlight && pacer.isQuiet() {
 		replayTime /= quietWindowFactor
 	}
 	weight := int64(min(replayTime, maxReplayTimeInFlight))

@@ -91,3 +91,21 @@ func TestLargeTransactionsAloneDoNotPause(t *testing.T) {
 		require.True(t, pacer.inFlight.TryAcquire(int64(maxReplayTimeInFlight)))
 	})
 }
+
+func TestWindowIsWiderWithoutSmallTransactions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		body := encodeDeletes(4000)
+		countAdmitted := func(smallShare float64) (admittedCount int) {
+			pacer := newReplayPacer(func() bool { return false })
+			pacer.observeBatch(1, time.Millisecond, smallShare)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+			defer cancel()
+			for ; ; admittedCount++ {
+				if _, err := pacer.admitBody(ctx, body, 0, catalog.NewEmpty()); err != nil {
+					return admittedCount
+				}
+			}
+		}
+		require.GreaterOrEqual(t, countAdmitted(0), quietWindowFactor*max(1, countAdmitted(1)))
+	})
+}
