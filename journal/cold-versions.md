@@ -67,7 +67,7 @@ A replica node with an empty disk joined that state in 9.3 s: 2.9 s for the base
 
 | Need | Why |
 |---|---|
-| Witnesses | Every node waits for the store in replay. An archive that stops answering stalls its party for 5 s, and then each cold row takes a connection to another party |
+| Witnesses, [since built](witnesses.md) | Every node waits for the store in replay. An archive that stops answering stalls its party for 5 s, and then each cold row takes a connection to another party |
 | A verifier's join from a base | A new verifier still copies and seals all history, and so does its fork rollback |
 | Schema jobs in version order | `CREATE INDEX` on a randomly keyed table takes a request per row at every node |
 | A faster load | 14 µs per row at the verifier allow about 280,000 rows per second on 4 cores, or 2 hours |

@@ -19,6 +19,42 @@ With a local limit, every node read its archive in replay for each cold row: [1,
 | A node that falls behind | Witnesses only in the ledger's cache of 8 MiB of batches, as before; 64 MiB of them alone | The latter. The cache lasts half a second at the peak, and a party without its archive would not have caught up after one pause |
 | Runs that a merge has replaced | Keep them for the conflict window, as specified; fall back | Fall back. Nodes switch within seconds, and only leaves are affected |
 
+## Measurements
+
+    vinterdb dev --parties 2 --replicas 1 --log-nodes 1 --cache-mib 256 --max-local-mib 640 --archive-url s3://...
+    vinterdb bench --constraints --rows 4000000 --reuse-data --skip-old-rows --rate 2500 --duration 20s --connections 400
+
+The limit was 1,400 MiB after the load, so that a frozen party had room. SeaweedFS ran behind a proxy that delayed party2's requests by 2 ms, and party1's as in the table, except in the first and last 2 s. Everything shared 10 cores of a
+32-core VM with other work, at a load average of 50 to 70. These are single runs. The control is the same executable without the building of witnesses. Latencies are in ms.
+
+| party1's archive | Replay | Writes without an old row, both parties: p50; p99 | With one | All of party1's: p50 | Requests/s at its replica node; verifier | Stalled batches there, in 16 s |
+|---|---|--:|--:|--:|--:|--:|
+| 2 ms | Prefetches | 3.7; 20.5 | 12.7; 41 | 3.8 | 216; 90 | 586; 896 |
+| 5 ms | Prefetches | 3.4; 18.3 | 12.7; 40 | 3.8 | 218; 94 | 602; 869 |
+| 50 ms | Prefetches | 5.8; **64.0** | 18.2; 219 | **38.4** | 192; 75 | 549; 801 |
+| Frozen for 20 s | Prefetches, then asks peers | 3.3; **6,062** | | 7.3 | | |
+| 2 ms | Has witnesses | 2.5; 15.2 | 11.1; 35 | 2.6 | 176; 13 | 17; 0 |
+| 5 ms | Has witnesses | 2.2; 11.7 | 10.4; 37 | 2.2 | 175; 13 | 7; 5 |
+| 50 ms | Has witnesses | 2.8; **13.9** | 16.4; 169 | **2.9** | 170; 10 | 16; 1 |
+
+A log of every uncached read, over 40 s with new runs taking effect, had none from replay after the start. The verifier's remaining requests are the scrub's and those of its runs.
+The remaining stalls are waits that overlapped a statement's request, which the timer cannot tell apart.
+
+An earlier series ran on four other cores, also loaded. With witnesses and party1's archive **frozen for 2 minutes**, all 298,847 writes without an old row committed, and 4,680 with one were refused, half of them within 2 ms.
+The p99 of single seconds, over all writes, was 12 to 133 ms with a median of about 23. The run's own p99 was 244 ms, because of the two seconds before the freeze, in which the machine was overloaded.
+With status 503 for 26 s, no write without an old row was refused either.
+
+A witness took 17 to 42 B per transaction, for 0.13 to 0.4 entries, most of them references. The bases here are a 32nd of the default, so many more rows than usual are below the runs. The ledger also gains 35 B per witness.
+
+| CPU µs per transaction at 5,000 tx/s, both networks at once on the same cores | 100,000 rows without an archive | 4 million rows with witnesses | Ratio |
+|---|--:|--:|--:|
+| Replica node | 186; 183 | 205; 204 | 1.11 |
+| Verifier | 67; 66 | 100; 101 | 1.51 |
+
+The trial run was 6.5% of the replica node's profile, or 26 µs per own transaction, and has no dominant part. Requests were 2.3%, and verifying witnesses 0.9%. The verifier's excess is not witnesses: 13 µs are compression, and 9 are the
+measurements of its directory, which do not grow with the rate. At 2,500 tx/s the replica nodes took 476 to 507 µs with witnesses and 386 to 467 without, but batches of one or two transactions dominate there, and waiting made the control's larger.
+So witnesses save CPU time only where a node replays far more than it originates. No run here came near 50,000 tx/s.
+
 ## What went wrong
 
 - **A witness could have split the base runs.** A record's first byte counted the key's versions, no tree covered it, and every 16th version became an anchor in the hashed runs. So a false byte from an origin, or from a lying archive,
@@ -26,6 +62,9 @@ With a local limit, every node read its archive in replay for each cold row: [1,
   older releases have written it, and takes no witnesses.
 - **Witnesses were added out of order.** Batches are prepared concurrently, so the prefetch of one overtook the witness of the one before, whose entries its origin had omitted. A test failed once in 30 runs.
 - **The trial run slowed a load** from 230,000 to 125,000 rows per second, for 0.7 B of witness per row. Large bodies are now sampled first.
+- **The first frozen run had a p99 of 6 s with witnesses too.** The load generator retried error 1290 for 10 s, until those retries held all its connections. An application with a bounded pool must likewise give up early.
+  Each retry also fetched an index page from the other party's verifier, 378 a second, so statements now get 100 a second and the pages are cached.
+- **A commit waited for the archive after it had announced its writes**, so the readers of its hot rows would have waited too. The witness is now built first.
 - **A frozen archive was found again every 50 s.** After a failed read, others failed at once for nine times its duration, and then each waited for 5 s again. Reads now resume only after the archive has answered.
 
 ## The cost of a request
