@@ -62,7 +62,7 @@ type ObjectBuilder struct {
 // AddFrame compresses content and appends it.
 func (builder *ObjectBuilder) AddFrame(content []byte) {
 	start := len(builder.frames)
-	builder.reserveBytes(len(content))
+	builder.ReserveBytes(len(content))
 	builder.frames = builder.Compression.appendFrame(binary.AppendUvarint(builder.frames, 2*uint64(len(content))+1), content)
 	if len(builder.frames)-start > len(content) {
 		builder.frames = builder.frames[:start]
@@ -74,15 +74,15 @@ func (builder *ObjectBuilder) AddFrame(content []byte) {
 
 // AddRawFrame appends content that would not compress.
 func (builder *ObjectBuilder) AddRawFrame(content []byte) {
-	builder.reserveBytes(len(content))
+	builder.ReserveBytes(len(content))
 	builder.frames = append(binary.AppendUvarint(builder.frames, 2*uint64(len(content))), content...)
 	builder.endFrame()
 }
 
-// reserveBytes doubles the buffer. append would grow it by a quarter, and so copy each byte four times.
-func (builder *ObjectBuilder) reserveBytes(byteCount int) {
+// ReserveBytes makes room for byteCount more bytes. It at least doubles the buffer, which append would grow by a quarter.
+func (builder *ObjectBuilder) ReserveBytes(byteCount int) {
 	if cap(builder.frames)-len(builder.frames) < byteCount+binary.MaxVarintLen64 {
-		builder.frames = slices.Grow(builder.frames, len(builder.frames)+byteCount+binary.MaxVarintLen64)
+		builder.frames = slices.Grow(builder.frames, max(len(builder.frames), byteCount+binary.MaxVarintLen64))
 	}
 }
 

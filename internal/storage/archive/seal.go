@@ -48,8 +48,10 @@ func (archive *Archive) compressFrames(ctx context.Context, content []byte) ([][
 	for first := range workerCount {
 		workers.Go(func() {
 			pacer := pacing.Pacer{GetUrgency: archive.GetUrgency}
+			var buffer []byte
 			for index := first; index < len(frames) && ctx.Err() == nil; index += workerCount {
-				frames[index] = compression.appendFrame(nil, frames[index])
+				buffer = compression.appendFrame(buffer[:0], frames[index])
+				frames[index] = bytes.Clone(buffer)
 				pacer.PauseIfDue()
 			}
 		})

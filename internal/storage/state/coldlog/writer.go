@@ -103,6 +103,10 @@ func (writer *Writer) addGroups() {
 		writer.object.AddFrame(frame)
 	}
 	writer.nodes, writer.recordCount = append(writer.nodes, tree[1]), 0
+	if len(writer.nodes) == 1 { // The other nodes are likely to be of similar size.
+		const maxReservedBytes, sparePercent = 64 << 20, 10
+		writer.object.ReserveBytes(min(writer.object.CountBytes()<<(writer.Subtree.Level-KeptLevel)*(100+sparePercent)/100, maxReservedBytes))
+	}
 }
 
 // addLocationsOf offers the large values of a record in an earlier object for sharing.

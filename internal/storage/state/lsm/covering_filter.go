@@ -86,7 +86,10 @@ func (db *DB) startCoveringFilter(covering *coveringFilter, keyCount int64, valu
 	db.commitMutex.Lock()
 	defer db.commitMutex.Unlock()
 	oldWordCount, budget := int64(len(cmp.Or(covering.complete.Load(), new(keyFilter)).words)), db.options.FilterBytes/8
-	wordCount := min(coveringGrowthFactor*keyCount*filterBitsPerKey/64, budget-budget/localBudgetDivisor-db.filterWordCount+oldWordCount)
+	wordCount, maxWordCount := coveringGrowthFactor*keyCount*filterBitsPerKey/64, budget-budget/localBudgetDivisor-db.filterWordCount+oldWordCount
+	if 2*wordCount > maxWordCount { // It could not grow again.
+		wordCount = maxWordCount
+	}
 	if wordCount < 2*oldWordCount || wordCount*64 < keyCount*minCoveringBitsPerKey {
 		return nil
 	}
