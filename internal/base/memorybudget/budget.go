@@ -21,7 +21,7 @@ type Budget uint64
 // budget in proportion, so that the caches and pools fit.
 func Detect() Budget {
 	budget := detectMachine()
-	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 && (budget == 0 || limit < budget.getHeapLimit()) {
+	if limit := debug.SetMemoryLimit(-1); limit != math.MaxInt64 && !heap.isLimited() && (budget == 0 || limit < budget.getHeapLimit()) {
 		return Budget(limit) / 3 * 4
 	}
 	return budget
@@ -71,12 +71,4 @@ func (budget Budget) ConfigureHeap(cacheMiB int) error {
 		debug.SetGCPercent(heapGrowthPercent)
 	}
 	return prepareHeapGrowth(max(2<<30, 3*cacheMiB<<20))
-}
-
-// limitHeap makes the garbage collector keep the process within three quarters of the budget, unless
-// GOMEMLIMIT has set a limit.
-func (budget Budget) limitHeap() {
-	if budget > 0 && debug.SetMemoryLimit(-1) == math.MaxInt64 {
-		debug.SetMemoryLimit(budget.getHeapLimit())
-	}
 }

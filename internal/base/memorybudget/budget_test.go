@@ -14,12 +14,18 @@ func TestCacheIsAQuarterOfTheBudgetWithinBounds(t *testing.T) {
 	}
 }
 
-func TestLimitHeapKeepsAnExistingLimit(t *testing.T) {
+func TestLimitHeapKeepsAnExistingLimitAndLeavesRoomForMappings(t *testing.T) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
+	defer func() { heap.budget = 0 }()
 	for _, budget := range []Budget{0, 16 << 30, 32 << 30} {
 		budget.limitHeap()
 	}
 	require.EqualValues(t, 12<<30, debug.SetMemoryLimit(-1))
+	for _, step := range []struct{ addedMiB, expectedMiB int }{{100, 12 << 10}, {3000, 9 << 10}, {6000, 8 << 10}, {-9100, 12 << 10}} {
+		AddMappedBytes(step.addedMiB << 20)
+		require.EqualValues(t, step.expectedMiB<<20, debug.SetMemoryLimit(-1))
+		require.Equal(t, detectMachine(), Detect())
+	}
 }
 
 func TestSQLPoolFollowsMemoryAndCaches(t *testing.T) {

@@ -1,5 +1,5 @@
-// Package offheap keeps large data without pointers outside the Go heap, where it neither raises the collector's target
-// nor counts toward the memory limit.
+// Package offheap keeps large data without pointers outside the Go heap, where it does not raise the collector's target.
+// It lowers the heap's default limit instead.
 package offheap
 
 import (
@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 )
 
 // minMappedBytes keeps small regions on the heap, because a process can have only about 65,000 mappings.
@@ -26,7 +27,11 @@ func mapRegion(descriptor, length, protection, flags int) (*Region, error) {
 		return nil, fmt.Errorf("map %d bytes: %w", length, err)
 	}
 	region := &Region{mapped}
-	runtime.AddCleanup(region, func(mapped []byte) { _ = unix.Munmap(mapped) }, mapped)
+	memorybudget.AddMappedBytes(length)
+	runtime.AddCleanup(region, func(mapped []byte) {
+		_ = unix.Munmap(mapped)
+		memorybudget.AddMappedBytes(-len(mapped))
+	}, mapped)
 	return region, nil
 }
 
