@@ -21,6 +21,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state/witness"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/keyrun"
+	"github.com/vinterhall/vinterdb/proof/merkle"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -62,14 +63,20 @@ func newWitnessLedger(t *testing.T) *witnessLedger {
 	}
 	statetest.BuildBaseRuns(t, ledger.Store)
 	require.Greater(t, len(ledger.Store.BaseRuns().ListActive()), 3)
+	ledger.offloadAll()
+	require.NoError(t, ledger.Store.Evict(ledger.Store.Height(), true))
+	ledger.restartNodes()
+	return ledger
+}
+
+func (ledger *witnessLedger) offloadAll() {
+	t := ledger.t
+	require.NoError(t, ledger.Store.Sync())
 	for isDone := false; !isDone; {
 		var err error
 		isDone, err = ledger.Store.Offload(t.Context(), state.OffloadOptions{IsUrgent: true})
 		require.NoError(t, err)
 	}
-	require.NoError(t, ledger.Store.Evict(ledger.Store.Height(), true))
-	ledger.restartNodes()
-	return ledger
 }
 
 // restartNodes empties the origin's caches, and lets replayElsewhere start from the current state.
@@ -200,6 +207,29 @@ func TestOriginOmitsSharedEntriesKeepsItsLimitAndFailsDuringAnOutage(t *testing.
 	require.Empty(t, ledger.buildWitness(newTransaction(100)))
 	_, err = ledger.BuildWitness(newTransaction(7001), witness.MaxBytes)
 	require.ErrorIs(t, err, archive.ErrUnavailable)
+}
+
+func TestOriginSuppliesTheOlderHalfOfItsLocalVersions(t *testing.T) {
+	t.Parallel()
+	const firstID, endID = 100_000, 116_000
+	ledger := newWitnessLedger(t)
+	for first := int64(firstID); first < endID; first += 2000 {
+		var writes []txbody.Write
+		for id := first; id < first+2000; id++ {
+			writes = append(writes, insertItem(ledger.parent, id, id, ""))
+		}
+		ledger.CommitWrites(1, ledger.parent, writes...)
+	}
+	ledger.offloadAll()
+	for id, expected := range map[int64]uint64{firstID + 1000: 1, endID - 3000: 0} {
+		transaction := replaytest.NewTransaction(2, ledger.NewBody(ledger.parent, updateItem(ledger.parent, id, id, "updated")))
+		attachWitness(&transaction, ledger.buildWitness(&transaction))
+		before := ledger.Store.GetWitnessCounts()
+		ledger.RequireCommitted(ledger.CommitTransaction(transaction).Outcome)
+		after := ledger.Store.GetWitnessCounts()
+		require.Equal(t, expected, after.AcceptedEntries-before.AcceptedEntries, "id=%d", id)
+		require.GreaterOrEqual(t, after.Bytes-before.Bytes, expected*10*merkle.HashSize, "id=%d", id)
+	}
 }
 
 // A false ordinal verifies, because no tree covers it. So the base runs are compared too.
