@@ -209,6 +209,9 @@ func (n *baseNetwork) admitParty(party, archiveOwner string, approvers []string,
 	}
 	copies := n.collectApprovals(firstReplica, approvers, "admit", descriptor)
 	admissionHeight = n.submitProposal(firstReplica, copies)
+	for _, approver := range approvers { // A verifier that lacks the admission would refuse the first request, and this small history is soon copied.
+		n.waitForStatus(approver+"-verifier", func(status httpapi.Status) bool { return status.Height >= admissionHeight })
+	}
 	beforeStart()
 	n.joinNetwork(descriptor, copies)
 	n.requireJoinedVerifier(party, admissionHeight+1)
