@@ -39,5 +39,5 @@ The rest of a join follows the heights since the boundary, not the rows: the uns
 
 ## One interface for records
 
-`state.Peer` had a method per request, with three implementations and a dispatcher, and the reads during an outage and the repair of base runs had their own requests and loops over peers. It now has one method, with typed refusals.
+`state.Peer` had a method per request, with three implementations and a dispatcher, and the reads during an outage and the repair of base runs had their own requests and loops over peers. It now has one method, with typed refusals. The lines did not fall: the refusals and the rebuild that they allow took what the merge saved.
 The ledger's fetcher, a replica node's reads through its verifier and the backup's streams remain separate: they differ in whom they trust and in their transport.

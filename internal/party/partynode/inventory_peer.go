@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
@@ -123,13 +123,19 @@ func (partyNode *Node) downloadPeerInventory(ctx context.Context, directory stri
 	})
 }
 
+// isInventoryFile accepts any file of the state and the role, which take only those that they know.
+func isInventoryFile(name string) bool {
+	directory, rest, _ := strings.Cut(name, "/")
+	return name == statementFileName || directory == LedgerDirectoryName && ledger.ExportedNamePattern.MatchString(rest) ||
+		directory == StateDirectoryName && rest != "" && strings.Count(rest, "/") <= 1 || directory == roleDirectoryName && rest != "" && !strings.Contains(rest, "/")
+}
+
 // newFileChecker keeps a peer from filling the disk, and from adding a file that a store would trust.
 func (partyNode *Node) newFileChecker() func(name string, size uint64) error {
 	const minFileBytes = 4 << 10
 	remainingBytes := partyNode.getMaxLocalBytes() / 2
 	return func(name string, size uint64) error {
-		directory, base := path.Split(name)
-		if directory == LedgerDirectoryName+"/" && !ledger.ExportedNamePattern.MatchString(base) || directory == "" && base != statementFileName {
+		if !isInventoryFile(name) {
 			return fmt.Errorf("unexpected file %q", name)
 		} else if size = max(size, minFileBytes); size > remainingBytes {
 			return errors.New("the inventory exceeds half of storage.max_local_mib")

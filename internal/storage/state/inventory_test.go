@@ -140,3 +140,15 @@ func TestInventoryOfAnotherPartyIsVerified(t *testing.T) {
 	_, err = stored.HashJoinedResults(t.Context(), fixture.joinStore(disk, stored).Store)
 	require.ErrorIs(t, err, state.ErrUnauthentic)
 }
+
+func FuzzReadInventory(f *testing.F) {
+	f.Add(make([]byte, 8))
+	f.Add(append([]byte{0, 1, 1, 11}, make([]byte, 80)...))
+	f.Fuzz(func(t *testing.T, description []byte) {
+		disk := vfs.NewMem()
+		require.NoError(t, durable.Format{Name: "vinterdb state inventory", Version: 1}.WriteFile(disk, "description", description))
+		if stored, err := state.ReadInventory(disk, ""); err == nil {
+			require.Error(t, stored.Verify(proof.Statement{LastHeight: stored.Height()}, nil, nil))
+		}
+	})
+}
