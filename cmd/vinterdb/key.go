@@ -21,7 +21,8 @@ func init() { registerCommand(newKeyCommand) }
 func newKeyCommand() *cobra.Command {
 	return newCommandGroup("key", "Generate an organization's keys; rotate, revoke, add or move a party's nodes",
 		newKeyInitPartyCommand(), newKeyInitLogCommand(), newKeyGenerateCommand(),
-		newKeyRotateCommand(), newKeyRevokeCommand(), newKeyAddCommand(), newKeyMoveCommand(), newKeyCertifyCommand(), newKeyRotateSecretCommand())
+		newKeyRotateCommand(), newKeyRevokeCommand(), newKeyAddCommand(), newKeyMoveCommand(), newKeyCertifyCommand(),
+		newKeyCertifyClientCommand(), newKeyRotateSecretCommand())
 }
 
 type keyReport struct {
@@ -189,6 +190,19 @@ func newKeyCertifyCommand() *cobra.Command {
 		paths, err := governance.IssueCertificate(*directory, arguments[0], arguments[1:])
 		if err == nil {
 			_, err = fmt.Fprintf(command.OutOrStdout(), "Copy %s to the node, and restart it.\n", strings.Join(paths, " and "))
+		}
+		return err
+	}
+	return command
+}
+
+func newKeyCertifyClientCommand() *cobra.Command {
+	command := &cobra.Command{Use: "certify-client NAME --directory DIR", Short: "Create or renew an SQL client's certificate with the subject /CN=NAME", Args: cobra.ExactArgs(1)}
+	directory := addRequiredFlag(command, "directory", "directory of NAME.tls.crt and NAME.tls.key, and of ca.crt and ca.key, which are created if absent")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		paths, err := governance.IssueCertificate(*directory, arguments[0], nil)
+		if err == nil {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "Give %s to the client. The replica nodes need ca.crt as sql.client_ca_file.\n", strings.Join(paths, " and "))
 		}
 		return err
 	}

@@ -26,3 +26,18 @@ func TestNetworkBelowVersion3ReadsAndWritesAfterAnActivation(t *testing.T) {
 		sqltest.ExecuteAll(t, db, statements...)
 	}
 }
+
+func TestRolesAndRequirementsNeedVersion4(t *testing.T) {
+	genesis := prooftest.NewGenesis(3, 1, 3)
+	prooftest.SetFormatVersion(genesis, 3)
+	network := sqltest.NewNetworkFromGenesis(t, genesis)
+	db := network.StartNode(1, nil).OpenDB("")
+	sqltest.ExecuteAll(t, db, "CREATE USER clerk IDENTIFIED BY 'password' REQUIRE NONE")
+	statements := []string{"CREATE ROLE reader", "ALTER USER clerk REQUIRE X509", "GRANT USAGE ON *.* TO clerk REQUIRE SSL"}
+	for _, text := range statements {
+		_, err := db.Exec(text)
+		require.ErrorContains(t, err, "propose activate-format 4", text)
+	}
+	network.Replay.ActivateFormat(4)
+	sqltest.ExecuteAll(t, db, statements...)
+}

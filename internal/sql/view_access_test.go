@@ -51,6 +51,8 @@ func TestViewCannotAccessTheSessionOfItsReader(t *testing.T) {
 		"SELECT variable_value FROM information_schema.session_variables",
 		"SELECT grantee FROM information_schema.user_privileges",
 		"SELECT user FROM ledger.users",
+		"SELECT role FROM ledger.roles",
+		"SELECT CURRENT_ROLE()",
 		"SELECT evidence_file FROM ledger.alarms",
 		"SELECT @price_limit AS leaked",
 		"WITH c AS (SELECT (SELECT @@sql_mode) AS leaked) SELECT leaked FROM c",

@@ -63,8 +63,10 @@ type SQLConfig struct {
 	// AdminUser and AdminPasswordFile define the party's administrator, who creates the other accounts.
 	AdminUser         string `toml:"admin_user"`
 	AdminPasswordFile string `toml:"admin_password_file"`
-	MaxConnections    int    `toml:"max_connections,omitzero"`
-	QueryMemoryMiB    int    `toml:"query_memory_mib,omitzero"`
+	// ClientCAFile holds the PEM certificates of the authorities whose client certificates REQUIRE X509 accepts.
+	ClientCAFile   string `toml:"client_ca_file,omitempty"`
+	MaxConnections int    `toml:"max_connections,omitzero"`
+	QueryMemoryMiB int    `toml:"query_memory_mib,omitzero"`
 	// SlowQueryMilliseconds, unless 0, logs the statements that take that long. AccessLog logs all logins and statements.
 	SlowQueryMilliseconds int  `toml:"slow_query_ms,omitzero"`
 	AccessLog             bool `toml:"access_log,omitempty"`
@@ -120,7 +122,7 @@ func decodeConfig(path string) (Config, error) {
 	for _, setting := range []*string{
 		&config.GenesisFile, &config.MembershipFile, &config.KeyFile, &config.PartySecretFile, &config.DataDirectory,
 		&config.HTTP.TokenFile, &config.SQL.AdminPasswordFile, &config.TLS.CertificateFile, &config.TLS.KeyFile,
-		&config.Storage.ArchiveDirectory,
+		&config.SQL.ClientCAFile, &config.Storage.ArchiveDirectory,
 	} {
 		if *setting != "" && !filepath.IsAbs(*setting) {
 			*setting = filepath.Join(directory, *setting)
@@ -147,7 +149,7 @@ func (config *Config) validate() error {
 		requireSetting("sql.admin_password_file", config.SQL.AdminPasswordFile)
 		problems = append(problems, config.validateClientListener("sql.listen", config.SQL.Listen))
 	}
-	if config.TLS != (TLSConfig{}) {
+	if config.TLS != (TLSConfig{}) || config.SQL.ClientCAFile != "" {
 		requireSetting("tls.certificate_file", config.TLS.CertificateFile)
 		requireSetting("tls.key_file", config.TLS.KeyFile)
 	}

@@ -2,10 +2,14 @@ package replica
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"net"
+	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,9 +61,31 @@ func (r *replica) waitUntilServable(ctx context.Context) error {
 	return durable.WriteFile(r.runtime.FS, path, nil)
 }
 
+// loadSQLTLS returns nil without TLS. Only with sql.client_ca_file does the node ask for a client's certificate.
+func (r *replica) loadSQLTLS() (*tls.Config, error) {
+	path := r.runtime.Config.SQL.ClientCAFile
+	if path == "" {
+		return r.runtime.ClientTLS, nil
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("sql.client_ca_file: %w", err)
+	}
+	config := r.runtime.ClientTLS.Clone()
+	config.ClientAuth, config.ClientCAs = tls.VerifyClientCertIfGiven, x509.NewCertPool()
+	if !config.ClientCAs.AppendCertsFromPEM(content) {
+		return nil, fmt.Errorf("sql.client_ca_file=%s contains no PEM certificate", path)
+	}
+	return config, nil
+}
+
 func (r *replica) serveSQL(ctx context.Context) error {
 	config := r.runtime.Config.SQL
 	password, err := secretfile.LoadSecret(config.AdminPasswordFile)
+	if err != nil {
+		return err
+	}
+	serverTLS, err := r.loadSQLTLS()
 	if err != nil {
 		return err
 	}
@@ -78,7 +104,7 @@ func (r *replica) serveSQL(ctx context.Context) error {
 	r.runtime.Metrics.MustRegister(plannedStatements)
 	scheduler := new(priority.Scheduler)
 	server, err := sql.NewServer(sql.Config{
-		Listener: listener, TLS: r.runtime.ClientTLS, RequireTLS: !nodeconfig.IsLoopbackHost(host),
+		Listener: listener, TLS: serverTLS, RequireTLS: !nodeconfig.IsLoopbackHost(host),
 		MaxConnections: config.MaxConnections, Logger: r.runtime.Logger,
 		Engine: engine.Config{
 			PlannedStatements: plannedStatements, ActiveCommitCount: &r.activeCommitCount,

@@ -52,12 +52,16 @@ type Grant struct {
 	Privileges Privileges
 }
 
-// Account is one SQL user.
+// Account is one SQL user or role.
 type Account struct {
 	Name     string
 	Verifier wire.PasswordVerifier
 	IsLocked bool
 	Grants   []Grant
+	// IsRole implies IsLocked.
+	IsRole bool
+	Roles  []RoleGrant
+	TLS    parse.TLSRequirement
 	// Generation differs between successive accounts of one name. It is local to a process, and not stored.
 	Generation uint64
 }
@@ -88,6 +92,14 @@ func (account *Account) CheckPrivileges(required Privileges, scope Scope) error 
 	}
 }
 
+func (account *Account) addGrant(added Grant) {
+	if index := slices.IndexFunc(account.Grants, func(grant Grant) bool { return grant.Scope == added.Scope }); index >= 0 {
+		account.Grants[index].Privileges |= added.Privileges
+	} else {
+		account.Grants = append(account.Grants, added)
+	}
+}
+
 // CanSee reports whether the account holds any privilege on scope or inside it.
 func (account *Account) CanSee(scope Scope) bool {
 	return slices.ContainsFunc(account.Grants, func(grant Grant) bool {
@@ -107,10 +119,13 @@ func (account *Account) FormatGrants() []string {
 		if grant.Privileges&^GrantOption == grant.Scope.getAllPrivileges() {
 			names = "ALL PRIVILEGES"
 		}
-		statements[index] = fmt.Sprintf("GRANT %s ON %s TO %s@`%%`", names, grant.Scope, parse.QuoteIdentifier(account.Name))
+		statements[index] = fmt.Sprintf("GRANT %s ON %s TO %s", names, grant.Scope, FormatNames(account.Name))
+		if grant.Scope == (Scope{}) && account.TLS.Level != parse.RequireNone {
+			statements[index] += " " + account.TLS.String()
+		}
 		if grant.Privileges&GrantOption != 0 {
 			statements[index] += " WITH GRANT OPTION"
 		}
 	}
-	return statements
+	return append(statements, account.formatRoleGrants()...)
 }

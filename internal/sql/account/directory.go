@@ -14,7 +14,7 @@ import (
 // MaxNameSize limits a user name, in bytes.
 const MaxNameSize = 32
 
-// Directory holds the accounts that a party created with SQL, by case-sensitive name.
+// Directory holds the users and roles that a party created with SQL, by case-sensitive name.
 type Directory map[string]*Account
 
 // Editor applies account statements to a Directory on behalf of one user.
@@ -38,6 +38,12 @@ func (editor Editor) Apply(command parse.Command) error {
 		return editor.renameUser(command)
 	case *parse.ChangeGrants:
 		return applyToEach(command.Users, func(name string) error { return editor.changeGrants(command, name) })
+	case *parse.CreateRoles:
+		return applyToEach(command.Names, func(name string) error { return editor.createRole(name, command.IfNotExists) })
+	case *parse.DropRoles:
+		return applyToEach(command.Names, func(name string) error { return editor.dropRole(name, command.IfExists) })
+	case *parse.ChangeRoleGrants:
+		return applyToEach(command.Grantees, func(name string) error { return editor.changeRoleGrants(command, name) })
 	default:
 		return fmt.Errorf("apply account statement: unexpected command %T", command)
 	}
@@ -68,6 +74,15 @@ func (editor Editor) findAccount(name string, isOptional bool) (*Account, error)
 	return editor.Directory[name], nil
 }
 
+// findUser is findAccount, and refuses a role.
+func (editor Editor) findUser(name string, isOptional bool) (*Account, error) {
+	user, err := editor.findAccount(name, isOptional)
+	if user != nil && user.IsRole {
+		return nil, newOperationError(name, "it is a role, not a user")
+	}
+	return user, err
+}
+
 func (editor Editor) isNameTaken(name string) bool {
 	return name == "" || name == editor.ReservedName || editor.Directory[name] != nil
 }
@@ -84,9 +99,9 @@ func (editor Editor) addAccount(account *Account) error {
 }
 
 func (editor Editor) defineUser(command *parse.DefineUsers, user parse.UserDefinition) error {
-	isOwnPassword := !command.IsCreate && !command.Lock && !command.Unlock && (user.Name == "" || user.Name == editor.Actor.Name)
+	isOwnSetting := !command.IsCreate && command.TLS == nil && !command.Lock && !command.Unlock && (user.Name == "" || user.Name == editor.Actor.Name)
 	err := editor.Actor.CheckPrivileges(CreateUser, Scope{})
-	if err != nil && !isOwnPassword {
+	if err != nil && !isOwnSetting {
 		return err
 	}
 	if user.Password == "" && (user.HasPassword || command.IsCreate) {
@@ -94,7 +109,7 @@ func (editor Editor) defineUser(command *parse.DefineUsers, user parse.UserDefin
 	}
 	var account *Account
 	if !command.IsCreate {
-		account, err = editor.findAccount(user.Name, command.IsConditional)
+		account, err = editor.findUser(user.Name, command.IsConditional)
 	} else if !command.IsConditional || !editor.isNameTaken(user.Name) {
 		account = &Account{Name: user.Name}
 		err = editor.addAccount(account)
@@ -106,6 +121,12 @@ func (editor Editor) defineUser(command *parse.DefineUsers, user parse.UserDefin
 		account.Verifier = wire.NewPasswordVerifier(user.Password)
 	}
 	account.IsLocked = command.Lock || account.IsLocked && !command.Unlock
+	if command.TLS != nil {
+		account.TLS = *command.TLS
+	}
+	if command.DefaultRoles != nil {
+		return editor.setDefaultRoles(account, *command.DefaultRoles, command.IsCreate)
+	}
 	return nil
 }
 
@@ -113,7 +134,7 @@ func (editor Editor) dropUser(name string, ifExists bool) error {
 	if err := editor.Actor.CheckPrivileges(CreateUser, Scope{}); err != nil {
 		return err
 	}
-	account, err := editor.findAccount(name, ifExists)
+	account, err := editor.findUser(name, ifExists)
 	if account != nil {
 		delete(editor.Directory, account.Name)
 	}
@@ -148,19 +169,25 @@ func (editor Editor) changeGrants(command *parse.ChangeGrants, name string) erro
 	if err != nil {
 		return err
 	}
+	if command.TLS != nil {
+		if err := editor.defineUser(&parse.DefineUsers{TLS: command.TLS}, parse.UserDefinition{Name: name}); err != nil {
+			return err
+		}
+	}
 	switch index := slices.IndexFunc(account.Grants, func(grant Grant) bool { return grant.Scope == scope }); {
 	case command.IsEveryScope:
 		for index := range account.Grants {
 			account.Grants[index].Privileges &^= privileges
 		}
+		if privileges&All == All {
+			account.Roles = nil
+		}
 	case command.IsRevoke && index < 0:
 		return sqlerror.NewError(sqlerror.CodeUnknownGrant, "User '%s' has no grant on %s", account.Name, scope)
 	case command.IsRevoke:
 		account.Grants[index].Privileges &^= privileges
-	case index < 0:
-		account.Grants = append(account.Grants, Grant{Scope: scope, Privileges: privileges})
 	default:
-		account.Grants[index].Privileges |= privileges
+		account.addGrant(Grant{Scope: scope, Privileges: privileges})
 	}
 	account.Grants = slices.DeleteFunc(account.Grants, func(grant Grant) bool { return grant.Privileges == 0 })
 	return nil

@@ -16,7 +16,7 @@ import (
 )
 
 // privateFunctions block a session or return its private data.
-var privateFunctions = strings.Fields("sleep wait_for_height last_insert_id found_rows row_count last_receipt ledger_receipt ledger_outcome ledger_is_slow import_progress set_import_progress")
+var privateFunctions = strings.Fields("sleep current_role wait_for_height last_insert_id found_rows row_count last_receipt ledger_receipt ledger_outcome ledger_is_slow import_progress set_import_progress")
 
 // ParseDefault parses the DEFAULT or ON UPDATE expression of a column. Another
 // party may have written it, and it runs in the session that inserts a row, so it

@@ -71,13 +71,13 @@ func (store *accountStore) decodeRow(row []byte) (account.Directory, error) {
 	return store.cipher.Decrypt(record.Bytes())
 }
 
-// findAccount returns the account at the newest height, or nil. The account is immutable.
-func (store *accountStore) findAccount(name string) (*account.Account, error) {
+// findAccount returns the account at the newest height, or nil, and the directory with its roles. Both are immutable.
+func (store *accountStore) findAccount(name string) (*account.Account, account.Directory, error) {
 	if name == store.administrator.Name {
-		return store.administrator, nil
+		return store.administrator, nil, nil
 	}
 	directory, err := store.readDirectory()
-	return directory[name], err
+	return directory[name], directory, err
 }
 
 func (store *accountStore) readDirectory() (account.Directory, error) {
@@ -162,6 +162,9 @@ func (store *accountStore) changeAccounts(transaction *txn.Transaction, editor a
 	if err := editor.Apply(command); err != nil {
 		return err
 	}
+	if err := transaction.Rules().RequireAccountExtensions(); err != nil && editor.Directory.HasExtensions() {
+		return err
+	}
 	values := store.newRow(store.cipher.Encrypt(editor.Directory))
 	if row == nil {
 		return transaction.Insert(catalog.PartyRecords, values)
@@ -180,7 +183,12 @@ func (execution *execution) executeCommand(cached *statement) error {
 		}
 		return session.replies.writeResult(dml.Result{})
 	case *parse.ShowGrants:
-		return session.replies.showGrants(cmp.Or(command.User, session.userName))
+		return session.replies.showGrants(command)
+	case *parse.SetRole:
+		if err := session.setRole(command); err != nil {
+			return err
+		}
+		return session.replies.writeResult(dml.Result{})
 	}
 	session.process.startStatement("(account statement)", session.ParserOptions) // The text may hold a password.
 	accounts := session.engine.accounts
@@ -194,20 +202,4 @@ func (execution *execution) executeCommand(cached *statement) error {
 		return err
 	}
 	return session.replies.writeResult(dml.Result{})
-}
-
-func (replies *replyWriter) showGrants(name string) error {
-	if err := replies.client.beginMetadataRead(); err != nil {
-		return err
-	}
-	if err := replies.client.user.CheckPrivileges(account.CreateUser, account.Scope{}); err != nil && name != replies.client.userName {
-		return err
-	}
-	user, err := replies.client.engine.accounts.findAccount(name)
-	if err != nil {
-		return err
-	} else if user == nil {
-		return sqlerror.NewError(sqlerror.CodeUnknownGrant, "There is no such grant defined for user '%s'", name)
-	}
-	return replies.writeTextRows([]string{"Grants for " + name + "@%"}, slices.Collect(slices.Chunk(user.FormatGrants(), 1))...)
 }

@@ -17,13 +17,13 @@ import (
 // It knows no transaction.
 type clientContext struct {
 	clientState
+	identity
 	process process
 
 	engine    *Engine
 	conn      *wire.Conn
 	id        uint32
 	userName  string
-	user      *account.Account
 	partyName string
 	database  string
 	// login determines the settings that Reset restores.
@@ -111,12 +111,5 @@ func (client *clientContext) CountsFoundRows() bool { return client.conn.CountsF
 // beginRead waits for the party's acknowledged writes, and reloads the user's account.
 func (client *clientContext) beginRead() (isStale bool, err error) {
 	isStale = client.engine.node.BeginReadWithParker(client.Context(), client.conn.GetParker())
-	user, err := client.engine.accounts.findAccount(client.userName)
-	if err != nil {
-		return isStale, err
-	} else if user == nil || user.IsLocked || user.Generation != client.user.Generation {
-		return isStale, sqlerror.NewError(sqlerror.CodeAccessDenied, "Access denied for user '%s': the account was dropped or locked", client.userName)
-	}
-	client.user = user
-	return isStale, nil
+	return isStale, client.reloadIdentity()
 }

@@ -21,7 +21,7 @@ func (engine *Engine) checkClients() error {
 // closed between statements.
 func (session *Session) isMovable() bool {
 	return session.login.CanFailOver && !session.isAdmitted && session.locks.holder == nil && session.PastSnapshot == nil &&
-		!session.temporaryTables.getStore().HasTables()
+		!session.hasSelectedRoles && !session.temporaryTables.getStore().HasTables()
 }
 
 // evictSession refuses statement and closes the connection, if the node's clients must move to its siblings. A session

@@ -45,6 +45,9 @@ var (
 
 var sessionFunctions = map[functionKey]sessionFunction{
 	{"current_user", 0}: currentUser, {"session_user", 0}: currentUser, {"system_user", 0}: currentUser, {"user", 0}: currentUser,
+	{"current_role", 0}: newProperty(scalar.Type{Type: ledgerdb.TextType, Coercibility: scalar.CoercibilitySystem}, func(session *Session) table.Value {
+		return table.NewString(session.formatActiveRoles())
+	}),
 	{"database", 0}: currentDatabase, {"schema", 0}: currentDatabase,
 
 	{"version", 0}:        newProperty(nameType, func(*Session) table.Value { return table.NewString(ServerVersion) }),

@@ -87,11 +87,11 @@ func (throttle *loginThrottle) findQueueOrTryLogin(pair loginPair, isAccepted fu
 	return nil, false
 }
 
-func (engine *Engine) authenticate(ctx context.Context, login *wire.Login, address string, beforeWait func()) (*account.Account, error) {
+func (engine *Engine) authenticate(ctx context.Context, login *wire.Login, address string, beforeWait func()) (identity, error) {
 	engine.node.BeginRead(context.Background()) // The account may just have been created on another node.
-	user, err := engine.accounts.findAccount(login.User)
+	user, directory, err := engine.accounts.findAccount(login.User)
 	if offset := strings.LastIndex(login.User, asOfSuffix); offset >= 0 && user == nil && err == nil {
-		user, err = engine.accounts.findAccount(login.User[:offset])
+		user, directory, err = engine.accounts.findAccount(login.User[:offset])
 	}
 	if err != nil {
 		engine.logger.Error("SQL accounts cannot be read", "error", err)
@@ -100,15 +100,20 @@ func (engine *Engine) authenticate(ctx context.Context, login *wire.Login, addre
 	candidate := cmp.Or(user, &account.Account{IsLocked: true})
 	host, _, _ := net.SplitHostPort(address) // An address without a port has the empty host.
 	name, _, _ := strings.Cut(login.User, asOfSuffix)
+	tlsErr := candidate.CheckTLS(login.TLS)
 	succeeded, timeoutErr := engine.loginThrottle.tryLogin(ctx, loginPair{name[:min(len(name), maxThrottledName)], host}, beforeWait, func() bool {
-		return login.MatchesPassword(candidate.Verifier) && !candidate.IsLocked
+		return login.MatchesPassword(candidate.Verifier) && !candidate.IsLocked && tlsErr == nil
 	})
 	if succeeded {
-		return user, nil
+		return newLoginIdentity(user, directory), nil
 	}
-	engine.logger.Warn("SQL authentication failed", "user", candidate.Name, "client", address, "is_throttled", timeoutErr != nil)
+	attributes := []any{"user", candidate.Name, "client", address, "is_throttled", timeoutErr != nil}
+	if tlsErr != nil {
+		attributes = append(attributes, "tls_error", tlsErr)
+	}
+	engine.logger.Warn("SQL authentication failed", attributes...)
 	if timeoutErr != nil {
-		return nil, sqlerror.NewError(sqlerror.CodeAccessDenied, "Access denied for user '%s': too many failed logins from this host; retry later", login.User)
+		return identity{}, sqlerror.NewError(sqlerror.CodeAccessDenied, "Access denied for user '%s': too many failed logins from this host; retry later", login.User)
 	}
-	return nil, sqlerror.NewError(sqlerror.CodeAccessDenied, "Access denied for user '%s'", login.User)
+	return identity{}, sqlerror.NewError(sqlerror.CodeAccessDenied, "Access denied for user '%s'", login.User)
 }

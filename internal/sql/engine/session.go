@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
-	"github.com/vinterhall/vinterdb/internal/sql/account"
 	"github.com/vinterhall/vinterdb/internal/sql/clienterror"
 	"github.com/vinterhall/vinterdb/internal/sql/dml"
 	"github.com/vinterhall/vinterdb/internal/sql/settings"
@@ -56,8 +55,8 @@ func (session *Session) swapState(state sessionState) sessionState {
 func swapValues[T any](left, right *T) { *left, *right = *right, *left }
 
 // newSession connects the parts of a session.
-func newSession(engine *Engine, conn *wire.Conn, user *account.Account) *Session {
-	session := &Session{engine: engine, clientContext: clientContext{engine: engine, conn: conn, userName: user.Name, user: user}}
+func newSession(engine *Engine, conn *wire.Conn, authenticated identity) *Session {
+	session := &Session{engine: engine, clientContext: clientContext{engine: engine, conn: conn, userName: authenticated.user.Name, identity: authenticated}}
 	client, transactions := &session.clientContext, &session.transactionControl
 	*transactions = transactionControl{engine: engine, settings: &client.Settings}
 	session.requests = requestControl{client: client, transactions: transactions}
@@ -68,7 +67,7 @@ func newSession(engine *Engine, conn *wire.Conn, user *account.Account) *Session
 
 // OpenSession authenticates a client. After wrong passwords it calls beforeWait, and waits for up to loginQueueTimeout or until ctx ends.
 func (engine *Engine) OpenSession(ctx context.Context, conn *wire.Conn, id uint32, login *wire.Login, beforeWait func()) (*Session, error) {
-	user, err := engine.authenticate(ctx, login, conn.RemoteAddr().String(), beforeWait)
+	authenticated, err := engine.authenticate(ctx, login, conn.RemoteAddr().String(), beforeWait)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +75,7 @@ func (engine *Engine) OpenSession(ctx context.Context, conn *wire.Conn, id uint3
 		return nil, err
 	}
 	party, _ := engine.getMembership().FindParty(engine.node.Party())
-	session := newSession(engine, conn, user)
+	session := newSession(engine, conn, authenticated)
 	session.id, session.partyName, session.login, session.requests.repliedHeight = id, party.Name, login, engine.node.Store().Height()
 	session.objects.memory = &memorybudget.Reservation{Pool: &engine.variableMemory}
 	session.process.renewContext()
@@ -104,6 +103,7 @@ func (session *Session) Reset() error {
 	session.objects.removeAll()
 	session.removeTemporaryTables()
 	session.swapState(sessionState{})
+	session.identity = newLoginIdentity(session.storedUser, session.directory)
 	session.updateAdmission()
 	return session.resetSettings()
 }

@@ -43,7 +43,8 @@ func (execution *execution) validateAssignments(tree *ast.Set, computed []table.
 	for index, assignment := range tree.Exprs {
 		names[index] = foldVariableName(assignment.Name.Name.String())
 	}
-	trial := newSession(session.engine, new(wire.Conn), session.user)
+	trial := newSession(session.engine, new(wire.Conn), session.identity)
+	trial.login = session.login
 	trial.objects, trial.process.ctx, trial.Settings = session.objects.copyVariables(names), session.Context(), session.Clone()
 	trial.isExplicit, trial.request.key = session.isInTransaction(), session.request.key
 	return execution.assignValues(trial, tree, computed)

@@ -57,6 +57,9 @@ var virtualTables = []*plan.VirtualTable{
 	defineTable(virtualTable{name: "users", listRows: source.listUsers, columns: []table.Column{
 		{Name: "user", Type: NameType}, {Name: "is_locked", Type: flagType},
 	}}),
+	defineTable(virtualTable{name: "roles", listRows: source.listRoles, columns: []table.Column{
+		{Name: "role", Type: NameType}, {Name: "member", Type: NameType}, {Name: "is_default", Type: flagType},
+	}}),
 	defineTable(virtualTable{name: "votes", readRows: source.readVotes, columns: []table.Column{
 		{Name: "statement", Type: TextType}, {Name: "party", Type: NameType}, {Name: "position", Type: numberType}, {Name: "missing_votes", Type: numberType},
 	}}),
@@ -271,7 +274,25 @@ func (source source) readVotes() (rows []record, err error) {
 
 func (source source) listUsers() (rows []record) {
 	for _, user := range source.session.ListAccounts() {
-		rows = append(rows, record{user.Name, user.IsLocked})
+		if !user.IsRole {
+			rows = append(rows, record{user.Name, user.IsLocked})
+		}
+	}
+	return rows
+}
+
+// listRoles has one row for each grant of a role, and one with an empty member for a role without any.
+func (source source) listRoles() (rows []record) {
+	accounts, hasMember := source.session.ListAccounts(), map[string]bool{}
+	for _, member := range accounts {
+		for _, role := range member.Roles {
+			rows, hasMember[role.Name] = append(rows, record{role.Name, member.Name, role.IsDefault}), true
+		}
+	}
+	for _, role := range accounts {
+		if role.IsRole && !hasMember[role.Name] {
+			rows = append(rows, record{role.Name, "", false})
+		}
 	}
 	return rows
 }

@@ -17,7 +17,7 @@ type (
 	// FlushPrivileges is FLUSH PRIVILEGES, whose only effect is its implicit commit.
 	FlushPrivileges struct{}
 
-	// DefineUsers is CREATE USER, ALTER USER or SET PASSWORD.
+	// DefineUsers is CREATE USER, ALTER USER, SET PASSWORD or SET DEFAULT ROLE.
 	DefineUsers struct {
 		IsCreate bool
 		// IsConditional is set by IF NOT EXISTS or IF EXISTS.
@@ -25,6 +25,9 @@ type (
 		Users         []UserDefinition
 		// Lock and Unlock are set by ACCOUNT LOCK and ACCOUNT UNLOCK.
 		Lock, Unlock bool
+		// DefaultRoles and TLS are nil without their clauses.
+		DefaultRoles *RoleSelection
+		TLS          *TLSRequirement
 	}
 
 	// DropUsers is DROP USER.
@@ -48,10 +51,15 @@ type (
 		// IsEveryScope is set by REVOKE without ON.
 		IsEveryScope bool
 		Users        []string
+		// TLS is nil without REQUIRE.
+		TLS *TLSRequirement
 	}
 
-	// ShowGrants is SHOW GRANTS.
-	ShowGrants struct{ User string }
+	// ShowGrants is SHOW GRANTS. Roles are those after USING.
+	ShowGrants struct {
+		User  string
+		Roles []string
+	}
 )
 
 // UserDefinition is one account of DefineUsers.
@@ -99,11 +107,15 @@ func parseCommand(cursor *cursor) Command {
 	case cursor.accept("REVOKE"):
 		return parseChangeGrants(cursor, true)
 	case cursor.accept("SHOW GRANTS FOR"):
-		return &ShowGrants{User: cursor.readUser()}
+		command := &ShowGrants{User: cursor.readUser()}
+		if cursor.accept("USING") {
+			command.Roles = parseList(cursor, cursor.readRole)
+		}
+		return command
 	case cursor.accept("SHOW GRANTS"):
 		return &ShowGrants{}
 	}
-	return nil
+	return parseRoleCommand(cursor)
 }
 
 func (cursor *cursor) readUser() string {
@@ -145,13 +157,20 @@ func parseDefineUsers(cursor *cursor, command *DefineUsers) Command {
 		user.Password = cursor.readPassword()
 		return user
 	})
+	if cursor.accept("DEFAULT ROLE") {
+		command.DefaultRoles = cursor.readRoleSelection()
+	}
+	command.TLS = parseTLSRequirement(cursor)
 	command.Lock = cursor.accept("ACCOUNT LOCK")
 	command.Unlock = !command.Lock && cursor.accept("ACCOUNT UNLOCK")
-	refusePhrases(cursor, "the account option ", []string{"REQUIRE", "WITH", "PASSWORD", "DEFAULT ROLE", "COMMENT", "ATTRIBUTE"})
+	refusePhrases(cursor, "the account option ", []string{"WITH", "PASSWORD", "COMMENT", "ATTRIBUTE"})
 	return command
 }
 
 func parseChangeGrants(cursor *cursor, isRevoke bool) Command {
+	if command := parseRoleGrants(cursor, isRevoke); command != nil {
+		return command
+	}
 	command := &ChangeGrants{IsRevoke: isRevoke}
 	command.Privileges = parseList(cursor, func() string {
 		name := cursor.readName()
@@ -166,8 +185,6 @@ func parseChangeGrants(cursor *cursor, isRevoke bool) Command {
 	switch {
 	case cursor.accept("("):
 		cursor.fail(sqlerror.NewNotSupportedError("column privileges"))
-	case cursor.accept("TO"):
-		cursor.fail(sqlerror.NewNotSupportedError("roles"))
 	case isRevoke && cursor.current.matches("FROM"):
 		command.IsEveryScope = true
 	default:
@@ -179,6 +196,9 @@ func parseChangeGrants(cursor *cursor, isRevoke bool) Command {
 		cursor.expect("TO")
 	}
 	command.Users = parseList(cursor, cursor.readUser)
+	if !isRevoke {
+		command.TLS = parseTLSRequirement(cursor)
+	}
 	if !isRevoke && cursor.accept("WITH GRANT OPTION") {
 		command.Privileges = append(command.Privileges, "GRANT OPTION")
 	}

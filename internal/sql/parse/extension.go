@@ -12,7 +12,7 @@ import (
 // unsupportedStatements are refused by their first words.
 var unsupportedStatements = []string{
 	"CALL", "HANDLER", "XA", "BINLOG", "CHANGE", "PURGE", "RESET", "SHUTDOWN", "INSTALL", "UNINSTALL", "HELP",
-	"START REPLICA", "STOP REPLICA", "START SLAVE", "STOP SLAVE", "LOAD XML", "SET ROLE", "SET DEFAULT ROLE",
+	"START REPLICA", "STOP REPLICA", "START SLAVE", "STOP SLAVE", "LOAD XML",
 	"SET STATEMENT", "CHECK TABLE", "CHECKSUM TABLE", "OPTIMIZE", "REPAIR", "FLUSH", "SIGNAL", "RESIGNAL", "DECLARE",
 }
 

@@ -127,6 +127,7 @@ const (
 	CodeInvalidJSONArgument        Code = 3141
 	CodeTLSRequired                Code = 3159
 	CodeQueryMemoryExceeded        Code = 3170
+	CodeRoleNotGranted             Code = 3530
 	CodeUnknownLockedTable         Code = 3568
 	CodeLockNoWait                 Code = 3572
 	CodeRecursionWithoutUnion      Code = 3573

@@ -80,6 +80,8 @@ type Login struct {
 	ClientName string
 	// CanFailOver is the connection attribute vinterdb_failover=1, with which a client states that it knows other nodes.
 	CanFailOver bool
+	// TLS is nil unless the client has started TLS. Its VerifiedChains are authenticated.
+	TLS *tls.ConnectionState
 
 	plugin    string
 	challenge []byte
@@ -107,11 +109,13 @@ func (conn *Conn) runHandshake(options *Options) (Session, error) {
 	}
 	usesTLS := len(payload) == tlsRequestSize && options.TLS != nil
 	if usesTLS {
-		conn.stream = tls.Server(&prefetchedConn{Conn: &conn.socket, prefetched: conn.reader}, options.TLS)
+		stream := tls.Server(&prefetchedConn{Conn: &conn.socket, prefetched: conn.reader}, options.TLS)
+		conn.stream = stream
 		conn.reader = bufio.NewReaderSize(conn.stream, readBufferSize)
 		if payload, err = conn.readPacket(); err != nil {
 			return nil, err
 		}
+		login.TLS = new(stream.ConnectionState())
 	}
 	conn.capabilities, err = decodeLogin(payload, login)
 	if err != nil {

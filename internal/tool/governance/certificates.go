@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +36,7 @@ func getTLSFiles(directory, nodeName string) nodeconfig.TLSConfig {
 
 // IssueCertificate creates or renews a node's certificate for SQL and HTTP clients in directory. It signs with
 // that directory's certificate authority, which it creates if there is none. It returns the files that the node needs.
+// Without hosts, the certificate is that of an SQL client.
 func IssueCertificate(directory, nodeName string, hosts []string) (writtenPaths []string, _ error) {
 	return issueCertificate(directory, getTLSFiles(directory, nodeName), nodeName, hosts)
 }
@@ -44,6 +46,9 @@ func getAuthorityFiles(directory string) nodeconfig.TLSConfig {
 }
 
 func issueCertificate(authorityDirectory string, files nodeconfig.TLSConfig, nodeName string, hosts []string) (writtenPaths []string, _ error) {
+	if existing, err := readCertificate(files.CertificateFile); err == nil && slices.Contains(existing.ExtKeyUsage, x509.ExtKeyUsageServerAuth) && len(hosts) == 0 {
+		return nil, fmt.Errorf("%s is a node's certificate; choose another name for the client", files.CertificateFile)
+	}
 	authorityFiles := getAuthorityFiles(authorityDirectory)
 	if checkAbsent(authorityFiles.CertificateFile) == nil {
 		template := newCertificateTemplate("VinterDB authority "+rand.Text(), authorityLifetime)
@@ -58,6 +63,9 @@ func issueCertificate(authorityDirectory string, files nodeconfig.TLSConfig, nod
 	}
 	template := newCertificateTemplate(nodeName, certificateLifetime)
 	template.KeyUsage, template.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+	if len(hosts) == 0 {
+		template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	}
 	for _, host := range hosts {
 		if address := net.ParseIP(host); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)

@@ -84,7 +84,7 @@ func (admin PartyAdmin) writeNodeFiles(ctx context.Context, addition *NodeAdditi
 	running := admin.Config
 	for _, paths := range [][2]string{
 		{running.GenesisFile, config.GenesisFile}, {running.HTTP.TokenFile, config.HTTP.TokenFile}, {running.PartySecretFile, config.PartySecretFile},
-		{running.SQL.AdminPasswordFile, config.SQL.AdminPasswordFile},
+		{running.SQL.AdminPasswordFile, config.SQL.AdminPasswordFile}, {running.SQL.ClientCAFile, config.SQL.ClientCAFile},
 	} {
 		if err := copyNodeFile(paths[0], directory, paths[1]); err != nil {
 			return config, err
@@ -148,6 +148,9 @@ func (admin PartyAdmin) planAddedConfig(addition *NodeAddition) (nodeconfig.Conf
 		planned := config.SQL
 		config.SQL = running.SQL
 		config.SQL.Listen, config.SQL.AdminPasswordFile = planned.Listen, planned.AdminPasswordFile
+		if running.SQL.ClientCAFile != "" {
+			config.SQL.ClientCAFile = "client-ca.crt"
+		}
 	}
 	if isSameRole := (addition.Node.Role == proof.RoleReplica) == (running.SQL != nodeconfig.SQLConfig{}); isSameRole {
 		config.Storage = running.Storage
