@@ -13,15 +13,22 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 )
 
-// listRowIDs returns the first cells of the rows that the API selects, separated by commas.
+// listRowIDs returns the first cells of the rows that the API selects on all pages, separated by commas.
 func (network *network) listRowIDs(query string) string {
-	var page struct{ Rows []struct{ Cells []string } }
-	require.NoError(network.t, json.Unmarshal([]byte(network.requireStatus(http.StatusOK, network.GetNode(verifierName).Token, "rows?"+query)), &page))
 	var ids []string
-	for _, row := range page.Rows {
-		ids = append(ids, row.Cells[0])
+	for start := ""; ; {
+		var page struct {
+			Rows []struct{ Cells []string }
+			Next string
+		}
+		require.NoError(network.t, json.Unmarshal([]byte(network.requireStatus(http.StatusOK, network.GetNode(verifierName).Token, "rows?start="+start+"&"+query)), &page))
+		for _, row := range page.Rows {
+			ids = append(ids, row.Cells[0])
+		}
+		if start = page.Next; start == "" {
+			return strings.Join(ids, ",")
+		}
 	}
-	return strings.Join(ids, ",")
 }
 
 func TestSearchSelectsTheSameRowsAsSQL(t *testing.T) {
@@ -92,5 +99,24 @@ func TestSearchFollowsCollationAndMemberText(t *testing.T) {
 	}
 	for _, query := range []string{"sort=weight", "column=weight&from=10.0"} {
 		network.requireStatus(http.StatusBadRequest, network.GetNode(verifierName).Token, "rows?table=trade.lots&"+query)
+	}
+}
+
+func TestSortedPagesFollowAnIndex(t *testing.T) {
+	network := startNetwork(t)
+	network.executeSQL("party1", "CREATE TABLE lots (id INT PRIMARY KEY, grade INT, weight INT, KEY (grade))", insertNumbers("lots", "n, NULLIF(n % 7, 0), n % 5", 130))
+	conn := network.Dial("party1-replica1", sqlclient.Options{})
+	for query, clauses := range map[string]string{
+		"sort=id&descending=1":                       "ORDER BY id DESC",
+		"sort=id&descending=1&from=10&to=120":        "WHERE id BETWEEN 10 AND 120 ORDER BY id DESC",
+		"sort=grade":                                 "ORDER BY grade, id",
+		"sort=grade&descending=1&column=weight&to=3": "WHERE weight <= 3 ORDER BY grade DESC, id DESC",
+		"sort=grade&from=10":                         "WHERE id >= 10 ORDER BY grade, id",
+		"sort=weight&descending=1":                   "ORDER BY weight DESC, id DESC",
+	} {
+		condition, order, _ := strings.Cut(clauses, "ORDER BY")
+		expected, err := conn.QueryText("SELECT GROUP_CONCAT(id ORDER BY " + order + ") FROM lots " + condition)
+		require.NoError(t, err)
+		require.Equal(t, expected, network.listRowIDs("table=trade.lots&"+query), query)
 	}
 }

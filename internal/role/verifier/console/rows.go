@@ -55,13 +55,19 @@ func (console *Console) listRows(ctx context.Context, request apiRequest) (*rowP
 		return nil, err
 	}
 	collector := &pageCollector{deadline: time.Now().Add(scanTimeout)}
-	if request.Has("sort") {
-		err = selected.configureSort(collector, request, start)
-	} else if bytes.Compare(start, bounds.Lower) > 0 {
-		bounds.Lower = start
+	scanned := state.Range{Index: bounds.Index, Lower: bounds.Lower, Upper: bounds.Upper}
+	if index := searched.findSortingIndex(request.Get("sort")); index != nil {
+		scanned.Index, scanned.IsReverse = index.ID, request.Has("descending")
+	} else if request.Has("sort") {
+		err, start = selected.configureSort(collector, request, start), nil
 	}
-	if err == nil && !searched.isEmpty && bytes.Compare(bounds.Lower, bounds.Upper) < 0 {
-		err = selected.collectMatches(ctx, collector, &searched, state.Range{Index: bounds.Index, Lower: bounds.Lower, Upper: bounds.Upper})
+	if end := append(slices.Clip(start), 0); scanned.IsReverse && len(start) > 0 && bytes.Compare(end, scanned.Upper) < 0 {
+		scanned.Upper = end
+	} else if !scanned.IsReverse && bytes.Compare(start, scanned.Lower) > 0 {
+		scanned.Lower = start
+	}
+	if err == nil && !searched.isEmpty && bytes.Compare(scanned.Lower, scanned.Upper) < 0 {
+		err = selected.collectMatches(ctx, collector, &searched, scanned)
 	}
 	if err != nil {
 		return nil, err
@@ -102,6 +108,18 @@ func (console *Console) readWholeRow(_ context.Context, request apiRequest) ([]*
 		return nil, cmp.Or(err, fmt.Errorf("%w: key=%x has no row at height=%d", audit.ErrNotFound, key, selected.snapshot.Height()))
 	}
 	return request.formatCells(selected.Schema, encoded)
+}
+
+// findSortingIndex returns an index that has the key range of search and starts with the whole values of a column, or nil.
+func (search *search) findSortingIndex(columnName string) *table.Index {
+	hasBounds := len(search.keyRange.From)+len(search.keyRange.To) > 0
+	for _, index := range search.schema.ListIndexes() {
+		isWhole := index.PrefixLengths == nil || index.PrefixLengths[0] == 0
+		if isWhole && search.schema.GetColumn(index.Columns[0]).Name == columnName && (!hasBounds || index.ID == search.keyRange.Index) {
+			return index
+		}
+	}
+	return nil
 }
 
 // configureSort orders by the request's "sort" column and then by primary key. start is the primary key of the page's first row, or empty.
