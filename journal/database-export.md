@@ -64,3 +64,12 @@ The last column is an extrapolation:
 | Each other run of the key index | 260-360 B, 3-14 runs | 450 B, typically 15 and up to 27 runs |
 
 So a row needs about 4.3 KB, against a target of 8. An absence typically needs 20 KB against 24, but 25 with the most runs of the key index, and more during a large merge or in a table with deletions.
+
+## An independent model-run test
+
+Two random histories of 260 successful statements with rewrites, renames across databases, erasures and hostile names gave the same rows from `vinterdb sql --export --height` as from `ledger_as_of`, in 312 comparisons.
+An export of 10 million rows resumed after its client and its verifier were killed, and a backup of a pruned replica node gave the same row files. 2,022 tables took 7 s.
+
+- An outage of the archive during a stream arrived as status 500, so the client did not retry it. A trailer now has the status. Retries then had to count finished segments as progress, because each failed attempt reads rows.
+- The CSV file of one table lacked the import label. A field in every export would break the programs that read it, and the header precedes the rows that decide.
+  So the client renders the file again from `versions.bin` if it has met an imported row.

@@ -30,8 +30,11 @@ const (
 	PathReplayBatches  = "/v1/audit/replay/batches"
 )
 
-// ErrorTrailer is the HTTP trailer that reports an error after a stream has started.
-const ErrorTrailer = "Vinterdb-Error"
+// The HTTP trailers that report an error after a stream has started: its message, and the result of GetStatusCode.
+const (
+	ErrorTrailer       = "Vinterdb-Error"
+	ErrorStatusTrailer = "Vinterdb-Error-Status"
+)
 
 // Bounds on the share of a verifier that auditors can occupy.
 const (
@@ -216,7 +219,7 @@ func (stream *responseStream) Write(content []byte) (written int, err error) {
 		stream.hasStarted = true
 		stream.response.Header().Set("Content-Type", stream.contentType)
 		stream.response.Header().Set("X-Content-Type-Options", "nosniff")
-		stream.response.Header().Set("Trailer", ErrorTrailer)
+		stream.response.Header().Set("Trailer", ErrorTrailer+", "+ErrorStatusTrailer)
 	}
 	for written < len(content) && err == nil {
 		stream.setDeadline(time.Now().Add(writeTimeout))
@@ -233,6 +236,7 @@ func (stream *responseStream) Write(content []byte) (written int, err error) {
 func (stream *responseStream) reportError(err error) {
 	if stream.hasStarted {
 		stream.response.Header().Set(ErrorTrailer, strconv.QuoteToASCII(err.Error()))
+		stream.response.Header().Set(ErrorStatusTrailer, strconv.Itoa(GetStatusCode(err)))
 		return
 	}
 	httpapi.WriteError(stream.response, GetStatusCode(err), err)

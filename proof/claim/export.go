@@ -22,7 +22,7 @@ type ExportDocument struct {
 type VerifiedExport struct {
 	*VerifiedSubject
 	Summary proof.TableSummary
-	// ImportedRowCount counts the rows of the last VerifyStream for which table.IsImportedRow is true.
+	// ImportedRowCount counts the rows of the last VerifyStream for which table.IsImportedRow is true. During a visit, it includes that row.
 	ImportedRowCount uint64
 	// PayloadCounts also describes the last VerifyStream.
 	PayloadCounts  PayloadCounts

@@ -2,6 +2,7 @@ package offline
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"strings"
 
@@ -20,22 +21,43 @@ type csvWriter struct {
 	// before text that starts with an apostrophe, which keeps the rendering reversible.
 	escapesFormulas bool
 	line, field     []byte
+	// hasImportField ends each record of writeHeader and writeRow with the field ledger_imported.
+	hasImportField bool
 }
 
 func (writer *csvWriter) writeHeader() error {
 	for _, column := range writer.schema.Columns {
+		if writer.hasImportField {
+			column.Name = disambiguateColumnName(&column)
+		}
 		if !column.Hidden {
 			writer.appendText([]byte(column.Name))
 		}
 	}
+	if writer.hasImportField {
+		writer.line = append(writer.line, "ledger_imported"...)
+	}
 	return writer.finishLine()
 }
 
-func (writer *csvWriter) writeRow(values []table.Value) error {
+// disambiguateColumnName returns a name that cannot pass for one of the fields that an export adds.
+func disambiguateColumnName(column *table.Column) string {
+	if strings.HasPrefix(table.FoldName(column.Name), "ledger_") {
+		return fmt.Sprintf("%s (column %d)", column.Name, column.ID)
+	}
+	return column.Name
+}
+
+func (writer *csvWriter) writeRow(values []table.Value, isImported bool) error {
 	for ordinal, value := range values {
 		if column := &writer.schema.Columns[ordinal]; !column.Hidden {
 			writer.appendValue(&column.Type, value)
 		}
+	}
+	if writer.hasImportField && isImported {
+		writer.line = append(writer.line, '1')
+	} else if writer.hasImportField {
+		writer.line = append(writer.line, '0')
 	}
 	return writer.finishLine()
 }

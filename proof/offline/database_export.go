@@ -51,7 +51,7 @@ func VerifyDatabaseExportDocument(trust *proof.Trust, content []byte) (*Database
 
 // IsDatabaseExport reports whether the proof file in directory has that type.
 func IsDatabaseExport(directory string) (bool, error) {
-	content, err := ReadDocumentFile(filepath.Join(directory, ProofFileName))
+	content, err := readProofFile(directory)
 	if _, partialErr := os.Stat(filepath.Join(directory, PartialProofFileName)); errors.Is(err, fs.ErrNotExist) && partialErr == nil {
 		return false, fmt.Errorf("the export in %s is unfinished; repeat its command to resume it", directory)
 	} else if err != nil {
@@ -63,7 +63,7 @@ func IsDatabaseExport(directory string) (bool, error) {
 
 // OpenDatabaseExport verifies the list of tables, their definitions and the heights.
 func OpenDatabaseExport(trust *proof.Trust, directory string) (*DatabaseExport, error) {
-	content, err := ReadDocumentFile(filepath.Join(directory, ProofFileName))
+	content, err := readProofFile(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -136,11 +136,36 @@ func (export *DatabaseExport) CheckForOtherFiles() error {
 
 // openFile takes a missing file for a failed check, because the proof file says that it exists.
 func openFile(path string) (*os.File, error) {
-	file, err := os.Open(path)
+	file, err := openRegularFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, proof.NewInvalidError("the file %s is missing", path)
 	}
 	return file, err
+}
+
+// openRegularFile refuses a named pipe or a device, which an unpacked export can hold and which could block forever.
+func openRegularFile(path string) (*os.File, error) {
+	if err := checkRegularFile(path); err != nil {
+		return nil, err
+	}
+	return os.Open(path)
+}
+
+// checkRegularFile accepts a missing file.
+func checkRegularFile(path string) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return proof.NewInvalidError("%s is not a regular file", path)
+	}
+	return nil
+}
+
+// readProofFile returns the content of ProofFileName in directory.
+func readProofFile(directory string) ([]byte, error) {
+	path := filepath.Join(directory, ProofFileName)
+	if err := checkRegularFile(path); err != nil {
+		return nil, err
+	}
+	return ReadDocumentFile(path)
 }
 
 // ScanSegment passes a segment's stored stream to claim.VerifiedDatabaseExport.VerifySegment.
@@ -177,12 +202,14 @@ func (export *DatabaseExport) RenderSegment(ctx context.Context, segment claim.S
 	if err == nil {
 		export.finishedCount.Add(1)
 		export.rowCount.Add(rowCount % rowsPerProgress)
+	} else {
+		export.rowCount.Add(-(rowCount - rowCount%rowsPerProgress)) // Another attempt counts them again.
 	}
 	return verified, err
 }
 
-// CountReadRows returns the number of rows and changes that RenderSegment has read.
-func (export *DatabaseExport) CountReadRows() uint64 { return export.rowCount.Load() }
+// CountFinishedSegments returns the number of successful calls of RenderSegment.
+func (export *DatabaseExport) CountFinishedSegments() uint64 { return export.finishedCount.Load() }
 
 // VerifySegmentFiles checks the stored stream of Segments[index], and that its CSV file is exactly its rendering.
 func (export *DatabaseExport) VerifySegmentFiles(ctx context.Context, index int) (verified *claim.VerifiedSegment, _ error) {

@@ -3,6 +3,7 @@ package offline
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,6 +46,8 @@ type Export struct {
 	directory string
 	// CSVFileName selects the rendering of the rows.
 	CSVFileName string
+	// HasImportField adds the field ledger_imported to that rendering. A valid export has it exactly if it has an imported row.
+	HasImportField bool
 }
 
 // VerifyExportDocument verifies the content of ProofFileName. The result has no directory, so only RenderRows applies.
@@ -62,7 +65,7 @@ func VerifyExportDocument(trust *proof.Trust, content []byte) (*Export, error) {
 
 // OpenExport verifies the table's name, schema and height. VerifyRows and ScanRows verify its rows.
 func OpenExport(trust *proof.Trust, directory string) (*Export, error) {
-	content, err := ReadDocumentFile(filepath.Join(directory, ProofFileName))
+	content, err := readProofFile(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +93,7 @@ func OpenExport(trust *proof.Trust, directory string) (*Export, error) {
 
 // ScanRows reads the version stream with the contract of claim.VerifiedExport.VerifyStream.
 func (export *Export) ScanRows(visit func(values []table.Value) error) error {
-	stream, err := os.Open(filepath.Join(export.directory, VersionsFileName))
+	stream, err := openRegularFile(filepath.Join(export.directory, VersionsFileName))
 	if err != nil {
 		return err
 	}
@@ -100,14 +103,27 @@ func (export *Export) ScanRows(visit func(values []table.Value) error) error {
 
 // VerifyRows checks the version stream, and that the CSV file is exactly its rendering.
 func (export *Export) VerifyRows(ctx context.Context, progress ProgressFunc) (report *Report, _ error) {
-	err := compareCSVFile(filepath.Join(export.directory, export.CSVFileName), VersionsFileName, func(comparer io.Writer) (err error) {
+	path := filepath.Join(export.directory, export.CSVFileName)
+	errEqualHeader := errors.New("the header is equal")
+	export.HasImportField = true
+	headerErr := compareCSVFile(path, VersionsFileName, func(comparer io.Writer) error {
+		return cmp.Or(export.newCSVWriter(comparer).writeHeader(), errEqualHeader)
+	})
+	export.HasImportField = errors.Is(headerErr, errEqualHeader)
+	err := compareCSVFile(path, VersionsFileName, func(comparer io.Writer) (err error) {
 		report, err = export.RenderRows(ctx, export.ScanRows, comparer, progress)
 		return err
 	})
 	if err != nil {
 		return nil, err
+	} else if export.HasImportField != (export.ImportedRowCount > 0) {
+		return nil, proof.NewInvalidError("%s must have the field ledger_imported exactly if a row is imported, and imported_row_count=%d", export.CSVFileName, export.ImportedRowCount)
 	}
 	return report, nil
+}
+
+func (export *Export) newCSVWriter(output io.Writer) *csvWriter {
+	return &csvWriter{output: output, schema: export.Schema, escapesFormulas: export.CSVFileName == CSVFileName, hasImportField: export.HasImportField}
 }
 
 // compareCSVFile fails unless the file at path holds exactly the records that render writes from the stream with streamName.
@@ -130,11 +146,11 @@ func compareCSVFile(path, streamName string, render func(io.Writer) error) error
 // RenderRows writes the rows of scan to output, with one Write per CSV record.
 func (export *Export) RenderRows(ctx context.Context, scan func(func([]table.Value) error) error, output io.Writer, progress ProgressFunc) (*Report, error) {
 	const rowsPerProgress = 4096
-	writer := csvWriter{output: output, schema: export.Schema, escapesFormulas: export.CSVFileName == CSVFileName}
+	writer := export.newCSVWriter(output)
 	if err := writer.writeHeader(); err != nil {
 		return nil, err
 	}
-	var rowCount uint64
+	var rowCount, importedRowCount uint64
 	err := scan(func(values []table.Value) error {
 		rowCount++
 		if rowCount%rowsPerProgress == 0 {
@@ -143,7 +159,9 @@ func (export *Export) RenderRows(ctx context.Context, scan func(func([]table.Val
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		return writer.writeRow(values)
+		isImported := export.ImportedRowCount > importedRowCount
+		importedRowCount = export.ImportedRowCount
+		return writer.writeRow(values, isImported)
 	})
 	if err != nil {
 		return nil, err

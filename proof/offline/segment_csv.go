@@ -5,7 +5,6 @@ import (
 	"io"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -41,8 +40,8 @@ func newSegmentWriter(segment claim.Segment, output io.Writer, escapesFormulas b
 			}
 			if index < len(definitions)-1 {
 				column.Name = fmt.Sprintf("%s (dropped column %d)", column.Name, column.ID)
-			} else if strings.HasPrefix(table.FoldName(column.Name), "ledger_") { // It could pass for one of the leading fields.
-				column.Name = fmt.Sprintf("%s (column %d)", column.Name, column.ID)
+			} else {
+				column.Name = disambiguateColumnName(&column)
 			}
 			writer.names, writer.columnIDs = append(writer.names, column.Name), append(writer.columnIDs, column.ID)
 		}

@@ -2,12 +2,16 @@ package audit_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/cli"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/proof/offline"
 )
 
 func TestProofsShowRulesAndImportedRows(t *testing.T) {
@@ -33,7 +37,22 @@ func TestProofsShowRulesAndImportedRows(t *testing.T) {
 	require.NotContains(t, ordinary.Schema.Policy+strings.Join(ordinary.Summary, " "), "IMPORT")
 	require.NotContains(t, ordinary.Schema.Policy, "CHECK")
 
-	export := network.saveProof("export", "--table", "trade.deals", "--height", lastHeight)
+	directory := filepath.Join(t.TempDir(), "export")
+	export := network.parseReport(network.runOnline("export", "--table", "trade.deals", "--height", lastHeight, "--output", directory))
+	csvPath := filepath.Join(directory, offline.CSVFileName)
+	content, err := os.ReadFile(csvPath)
+	require.NoError(t, err)
+	require.Equal(t, "id,offer,quantity,ledger_imported\n1,1,10,0\n2,99,11,1\n", string(content))
+	clustertest.RunSuccessfully(t, "vinterdb-verify", "--genesis", network.GenesisFile, directory)
+	for edited, expectedMessage := range map[string]string{
+		"id,offer,quantity\n1,1,10\n2,99,11\n": "must have the field ledger_imported", strings.Replace(string(content), "11,1", "11,0", 1): "record 3",
+	} {
+		require.NoError(t, os.WriteFile(csvPath, []byte(edited), 0o600))
+		requireFailure(t, clustertest.RunCommand(t, "vinterdb-verify", "--genesis", network.GenesisFile, directory), cli.ExitCheckFailed, expectedMessage)
+	}
+	empty := filepath.Join(t.TempDir(), "empty")
+	network.parseReport(network.runOnline("export", "--database", "trade", "--height", "1", "--changes-to", lastHeight, "--output", empty))
+	require.Equal(t, "trade", clustertest.RunSuccessfully(t, "vinterdb", "sql", "--genesis", network.GenesisFile, "--export", empty, "-e", "SHOW TABLES; SELECT DATABASE()"))
 	require.Contains(t, strings.Join(export.Summary, " "), "IMPORTED: 1 of the rows.")
 	var labels []string
 	for _, change := range network.saveProof("changes", "--table", "trade.deals", "--from-height", "1", "--to-height", lastHeight).Changes {

@@ -3,12 +3,14 @@
 package auditor
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -55,7 +57,8 @@ type responseBody struct{ response *http.Response }
 func (body responseBody) Read(buffer []byte) (int, error) {
 	count, err := body.response.Body.Read(buffer)
 	if message := body.response.Trailer.Get(audit.ErrorTrailer); errors.Is(err, io.EOF) && message != "" {
-		err = &apiclient.StatusError{StatusCode: http.StatusInternalServerError, Message: strings.Trim(message, `"`)}
+		statusCode, _ := strconv.Atoi(body.response.Trailer.Get(audit.ErrorStatusTrailer)) // The previous release sends none.
+		err = &apiclient.StatusError{StatusCode: cmp.Or(statusCode, http.StatusInternalServerError), Message: strings.Trim(message, `"`)}
 	}
 	return count, err
 }

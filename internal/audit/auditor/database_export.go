@@ -96,14 +96,14 @@ func (client *Client) checkDatabaseAnswer(query *audit.Query, export *offline.Da
 	return client.checkAnswer(query, &offline.Report{Height: export.Header.Height, Question: offline.Question{Time: export.Time}})
 }
 
-// downloadSegmentWithRetries repeats a request that the verifier is too busy for, until no segment has advanced for StallTimeout.
+// downloadSegmentWithRetries repeats a request while the verifier is busy or lacks its archive, until no segment has finished for StallTimeout.
 func (client *Client) downloadSegmentWithRetries(ctx context.Context, export *offline.DatabaseExport, query audit.Query, index int) (*claim.VerifiedSegment, error) {
 	const retryInterval = 250 * time.Millisecond
 	query.Segment = index
-	for rowCount, progressTime := export.CountReadRows(), time.Now(); ; {
+	for finishedCount, progressTime := export.CountFinishedSegments(), time.Now(); ; {
 		verified, err := client.downloadSegment(ctx, export, query)
-		if current := export.CountReadRows(); current != rowCount {
-			rowCount, progressTime = current, time.Now()
+		if current := export.CountFinishedSegments(); current != finishedCount {
+			finishedCount, progressTime = current, time.Now()
 		}
 		refusal, isRefusal := errors.AsType[*apiclient.StatusError](err)
 		if !isRefusal || refusal.StatusCode != http.StatusServiceUnavailable || time.Since(progressTime) > client.StallTimeout {

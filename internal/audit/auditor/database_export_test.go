@@ -1,7 +1,9 @@
 package auditor_test
 
 import (
+	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,6 +29,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/offline"
@@ -334,6 +338,40 @@ func TestDatabaseExportResumesAndRepairsItsSegments(t *testing.T) {
 	require.NoError(t, err)
 	require.ElementsMatch(t, []int{1, 1, 2, 2, 3, 3}, requested)
 	require.Equal(t, readFiles(t, expected, ""), readFiles(t, options.OutputDirectory, ""))
+}
+
+func TestExportRetriesAnOutageThatStartsDuringAStream(t *testing.T) {
+	dispute, query := newTwoTableDispute(t)
+	prover, failureCount := audit.NewProver(dispute.Source), 0
+	client := dispute.startInterceptingProver(func(_ int, response http.ResponseWriter) bool {
+		if failureCount++; failureCount > 1 {
+			return false
+		}
+		prover.ServeDocument(response, httptest.NewRequest(http.MethodPost, "/", nil), "", func(_ context.Context, output io.Writer) error {
+			_, err := output.Write([]byte{0})
+			return errors.Join(err, output.(*bufio.Writer).Flush(), archive.ErrUnavailable)
+		})
+		return true
+	})
+	_, err := client.DownloadDatabaseExport(t.Context(), query, auditor.ExportOptions{OutputDirectory: t.TempDir()})
+	require.NoError(t, err)
+}
+
+func TestExportWithANamedPipeIsRejected(t *testing.T) {
+	dispute, query := newTwoTableDispute(t)
+	databaseDirectory, _ := dispute.exportDatabase(query)
+	for original, names := range map[string][]string{
+		databaseDirectory:                         {offline.ProofFileName, "notes-65/rows-000.bin", "notes-65/changes-000.csv"},
+		dispute.exportOffers(query.Height, false): {offline.VersionsFileName, offline.CSVFileName},
+	} {
+		for _, name := range names {
+			directory := t.TempDir()
+			require.NoError(t, os.CopyFS(directory, os.DirFS(original)))
+			require.NoError(t, errors.Join(os.Remove(filepath.Join(directory, name)), syscall.Mkfifo(filepath.Join(directory, name), 0o600)))
+			_, err := offline.VerifyPath(t.Context(), dispute.Trust, directory, nil)
+			requireRejected(t, err, "is not a regular file")
+		}
+	}
 }
 
 func TestLostConnectionIsNoFailedCheck(t *testing.T) {

@@ -31,7 +31,7 @@ type ExportOptions struct {
 	Progress offline.ProgressFunc
 }
 
-// DownloadExport streams, verifies and stores an export in one pass. Files get their names only after
+// DownloadExport streams, verifies and stores an export in one pass, or two if it has an imported row. Files get their names only after
 // verification has succeeded, the proof file last.
 func (client *Client) DownloadExport(ctx context.Context, query audit.Query, options ExportOptions) (report *offline.Report, err error) {
 	if err := checkEmptyDirectory(options.OutputDirectory); err != nil {
@@ -92,15 +92,22 @@ func (export exportWriter) writeFiles(ctx context.Context, document []byte, stre
 	if err := os.MkdirAll(export.directory, 0o777); err != nil {
 		return nil, err
 	}
-	err = writeFile(filepath.Join(export.directory, offline.VersionsFileName), func(versionsFile io.Writer) error {
-		scan := func(visit func([]table.Value) error) error {
-			return export.VerifyStream(io.TeeReader(stream, versionsFile), visit)
-		}
-		return writeFile(filepath.Join(export.directory, export.CSVFileName), func(csvFile io.Writer) error {
+	writeCSV := func(versions io.Reader) error {
+		scan := func(visit func([]table.Value) error) error { return export.VerifyStream(versions, visit) }
+		return writeFile(filepath.Join(export.directory, export.CSVFileName), func(csvFile io.Writer) (err error) {
 			report, err = export.RenderRows(ctx, scan, csvFile, progress)
 			return err
 		})
-	})
+	}
+	versionsPath := filepath.Join(export.directory, offline.VersionsFileName)
+	err = writeFile(versionsPath, func(versionsFile io.Writer) error { return writeCSV(io.TeeReader(stream, versionsFile)) })
+	// Only the whole stream tells whether the header needs that field.
+	if export.HasImportField = export.ImportedRowCount > 0; err == nil && export.HasImportField {
+		var versionsFile *os.File
+		if versionsFile, err = os.Open(versionsPath); err == nil {
+			err = errors.Join(writeCSV(versionsFile), versionsFile.Close())
+		}
+	}
 	if err == nil {
 		err = durable.WriteFile(vfs.Default, filepath.Join(export.directory, offline.ProofFileName), document)
 	}

@@ -29,6 +29,11 @@ type loader struct {
 
 // loadSource adds the tables of source. After an error, the store may hold unverified rows.
 func (loader *loader) loadSource(ctx context.Context, source *Source) error {
+	if len(source.schemas) == 0 && loader.store.Snapshot().Catalog().FindDatabase(source.database) == nil {
+		if err := putCatalogRows(loader.store, (&catalog.Database{Name: source.database, Collation: table.CollationBinary}).EncodeRow()); err != nil {
+			return err
+		}
+	}
 	for _, exported := range source.schemas {
 		schema := exported.Clone()
 		schema.ForeignKeys = nil                  // Their parent tables may be absent.
@@ -36,7 +41,8 @@ func (loader *loader) loadSource(ctx context.Context, source *Source) error {
 		if err := schema.Finalize(); err != nil {
 			return err
 		}
-		if err := createTable(loader.store, schema); err != nil {
+		database := &catalog.Database{Name: schema.Database, Collation: schema.Collation}
+		if err := putCatalogRows(loader.store, database.EncodeRow(), (&catalog.Table{Schema: schema}).EncodeRow()); err != nil {
 			return err
 		}
 	}
@@ -79,10 +85,10 @@ func (loader *loader) flushWrites(ctx context.Context) error {
 	return err
 }
 
-func createTable(store *state.Store, schema *table.Schema) error {
-	objects, database := store.Snapshot().Catalog(), &catalog.Database{Name: schema.Database, Collation: schema.Collation}
+func putCatalogRows(store *state.Store, rows ...catalog.Row) error {
+	objects := store.Snapshot().Catalog()
 	return commitBatch(store, func(writer *state.Writer) (err error) {
-		for _, row := range []catalog.Row{database.EncodeRow(), (&catalog.Table{Schema: schema}).EncodeRow()} {
+		for _, row := range rows {
 			if objects, err = objects.WithRow(row.Table, row.Key, row.Data); err != nil {
 				return err
 			}

@@ -86,7 +86,7 @@ func openDatabaseSource(options Options, directory string) (*Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	source := &Source{Height: cmp.Or(options.Height, export.Header.Height)}
+	source := &Source{Height: cmp.Or(options.Height, export.Header.Height), database: export.Database}
 	switch {
 	case source.Height < export.Header.Height || source.Height > export.LastHeader.Height:
 		return nil, fmt.Errorf("height=%d is outside the export's heights [%d, %d]", source.Height, export.Header.Height, export.LastHeader.Height)
