@@ -21,7 +21,7 @@ func TestSearchFollowsRenamedColumnsAndChangedKeys(t *testing.T) {
 	}
 	page.openRoute(fmt.Sprintf("disputes?table=trade.offers&height=%d&changes=0&index=ask&by=request&from=8&to=8", earlier.Height))
 	page.setControl("state", "now")
-	require.Contains(t, network.downloadBundle(page, "success"), "exactly 1 row where request is 8")
+	require.Contains(t, network.downloadBundle(page, "warning", "as an update of a primary key does"), "exactly 1 row where request is 8")
 
 	page.openRoute("tables?table=trade.offers&from=2&to=2")
 	page.clickLabel("Its timeline")
@@ -29,7 +29,7 @@ func TestSearchFollowsRenamedColumnsAndChangedKeys(t *testing.T) {
 	page.clickLabel("(12)")
 	page.waitForText("trade.offers (12)", "The same transaction deleted (2)")
 	page.clickLabel("Prove")
-	require.Contains(t, network.downloadBundle(page, "success"), "exactly 1 row where id is 12")
+	require.Contains(t, network.downloadBundle(page, "warning", "as an update of a primary key does"), "exactly 1 row where id is 12")
 	page.requireNoMarkup()
 }
 

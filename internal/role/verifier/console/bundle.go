@@ -11,7 +11,9 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/offline"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 const (
@@ -72,7 +74,26 @@ func (console *Console) buildBundle(ctx context.Context, request apiRequest) ([]
 	if excessCount > 0 {
 		warnings = append(warnings, fmt.Sprintf("The bundle has more rows than the search: %d of its %d do not match, because the index cannot select exactly the searched values.", excessCount, len(report.Rows)))
 	}
-	return content, errors.Join(err, request.setBundleSummary(report, warnings))
+	keyWarnings, keyErr := console.listKeyChangeWarnings(selected.Schema.ID, report)
+	return content, errors.Join(err, keyErr, request.setBundleSummary(report, append(warnings, keyWarnings...)))
+}
+
+// listKeyChangeWarnings names the first transaction in report that may have updated a primary key of the table with id.
+func (console *Console) listKeyChangeWarnings(id table.ID, report *offline.Report) ([]string, error) {
+	finder, isChecked := keyChangeFinder{console.source.State, maxKeyChangeVersionCount}, map[proof.Position]bool{}
+	for _, change := range slices.Concat(report.Changes, report.EarlierChanges) {
+		if isChecked[change.Position] || change.Operation != history.OperationInsert && change.Operation != history.OperationDelete {
+			continue
+		}
+		isChecked[change.Position] = true
+		if isFound, err := finder.hasInsertionAndDeletion(id, history.Moment{Height: change.Height, Position: change.Position}); err != nil {
+			return nil, err
+		} else if isFound {
+			return []string{fmt.Sprintf("Transaction %d both deleted and inserted rows, as an update of a primary key does. "+
+				"The report does not follow a row to its other key; the row's timeline links to it.", change.Position)}, nil
+		}
+	}
+	return nil, nil
 }
 
 // waitForPresent returns the current time once a quorum has countersigned a later batch. The prover would otherwise substitute

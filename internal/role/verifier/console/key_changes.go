@@ -12,7 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// maxKeyChangeVersionCount bounds the versions that one timeline page reads to find changes of its primary key.
+// maxKeyChangeVersionCount bounds the versions that one request reads to find changes of a primary key.
 const maxKeyChangeVersionCount = 50_000
 
 type rowKey struct {
@@ -64,6 +64,22 @@ func (finder *keyChangeFinder) findOtherKey(change *history.Change) (*rowKey, er
 		return candidates[0], nil
 	}
 	return nil, nil
+}
+
+// hasInsertionAndDeletion reports whether the transaction at moment did both in the table with id.
+func (finder *keyChangeFinder) hasInsertionAndDeletion(id table.ID, moment history.Moment) (bool, error) {
+	var hasInsertion, hasDeletion bool
+	for change, err := range finder.store.ReadChanges([]table.ID{id}, moment.Height, moment.Height) {
+		if finder.remainingVersionCount--; err != nil || finder.remainingVersionCount < 0 || change.Position > moment.Position {
+			return false, err
+		} else if change.Position == moment.Position {
+			hasInsertion, hasDeletion = hasInsertion || change.OldRow == nil && change.Row != nil, hasDeletion || change.OldRow != nil && change.Row == nil
+		}
+		if hasInsertion && hasDeletion {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func haveEqualValuesOutsideKey(schema *table.Schema, leftRow, rightRow []byte) (bool, error) {
