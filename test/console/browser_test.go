@@ -137,6 +137,9 @@ func (page *page) downloadFile(label, pattern string) string {
 	var paths []string
 	clustertest.WaitUntil(page.t, func() (err error) {
 		if paths, err = filepath.Glob(filepath.Join(page.downloadDirectory, pattern)); len(paths) == 0 {
+			if strings.Contains(page.getText(), "try again later") { // On a loaded machine, a quorum can take longer than a request waits.
+				page.clickLabel(label)
+			}
 			return fmt.Errorf("no download matches %s; actual page:\n%s", pattern, page.getText())
 		}
 		return err
