@@ -80,6 +80,9 @@ func (schema *Schema) MarkErased(values []Value, rule *ConfidentialRule) {
 // IsSealed reports whether the value stands for that of a confidential column. Its Bytes are the row's Cell.
 func (value Value) IsSealed() bool { return value.kind == KindSealed }
 
+// NewSealed is the inverse of Value.Bytes for a sealed value. cell must not change while the value is in use.
+func NewSealed(cell []byte) Value { return Value{kind: KindSealed, text: aliasString(cell)} }
+
 // GetComparable returns the encoded PayloadID of a sealed value as a string, and any other value unchanged. A policy compares
 // these, so a change of the readers is no change of the value.
 func (value Value) GetComparable() Value {
@@ -124,7 +127,7 @@ func (column *Column) sealValue(cell Value) Value {
 	if cell.IsNull() {
 		return column.Fill
 	}
-	return Value{kind: KindSealed, text: cell.text}
+	return NewSealed(cell.Bytes())
 }
 
 // decodeSealedValues is DecodeColumns for the confidential columns.

@@ -7,7 +7,6 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/scalar"
 	"github.com/vinterhall/vinterdb/internal/sql/spill"
 	"github.com/vinterhall/vinterdb/proof/canon"
-	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // A group that has collected many rows is one record, of which a sort holds up to recordCopyCount copies.
@@ -157,7 +156,7 @@ func (spilled *spilledGroups) mergePartial(encoded []byte) (row []byte, _ error)
 	defer spilled.swapExpressionAccount(spilled.swapExpressionAccount(spilled.account))
 	reader := canon.NewReader(encoded)
 	for range spilled.rows.slots {
-		table.ReadValue(&reader)
+		readValue(&reader)
 	}
 	row = encoded[:reader.Offset()]
 	for index, call := range spilled.node.Calls {
@@ -168,7 +167,7 @@ func (spilled *spilledGroups) mergePartial(encoded []byte) (row []byte, _ error)
 
 func (spilled *spilledGroups) emitMerged(row []byte) error {
 	reader := canon.NewReader(row)
-	spilled.readSlots(spilled.rows.slots, &reader)
+	spilled.readSlots(spilled.rows.slots, &reader) // mergePartial has checked the encoding.
 	spilled.loadResults(spilled.merged)
 	return spilled.emitGroup()
 }

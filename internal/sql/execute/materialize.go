@@ -107,7 +107,10 @@ func (executor *executor) buildCommonTableScan(node *plan.CommonTableScan, emit 
 			return executor.visitSpilled(cache, nil, func(encoded []byte) error {
 				reader := canon.NewReader(encoded)
 				for index := range values {
-					values[index] = table.ReadValue(&reader).Clone()
+					values[index] = readValue(&reader).Clone()
+				}
+				if err := reader.Finish(); err != nil {
+					return err
 				}
 				return emitValues(values)
 			})

@@ -28,9 +28,29 @@ func (executor *executor) checkCanceled() error {
 	return executor.ctx.Err()
 }
 
+// sealedTag precedes the cell of a sealed value, which has no table.Value.AppendEncoding. As the first byte of such an encoding,
+// it would stand for the unused kind 15.
+const sealedTag = 0xff
+
+func appendValue(buffer []byte, value table.Value) []byte {
+	if value.IsSealed() {
+		return canon.AppendString(append(buffer, sealedTag), value.Text())
+	}
+	return value.AppendEncoding(buffer)
+}
+
+// readValue is the inverse of appendValue. The result aliases the reader's input.
+func readValue(reader *canon.Reader) table.Value {
+	if lookahead := *reader; lookahead.ReadUint8() == sealedTag {
+		*reader = lookahead
+		return table.NewSealed(reader.ReadBytes())
+	}
+	return table.ReadValue(reader)
+}
+
 func appendValues(buffer []byte, values []table.Value) []byte {
 	for _, value := range values {
-		buffer = value.AppendEncoding(buffer)
+		buffer = appendValue(buffer, value)
 	}
 	return buffer
 }
@@ -38,7 +58,7 @@ func appendValues(buffer []byte, values []table.Value) []byte {
 // appendSlots appends the values of slots in row.
 func appendSlots(buffer []byte, slots []int, row []table.Value) []byte {
 	for _, slot := range slots {
-		buffer = row[slot].AppendEncoding(buffer)
+		buffer = appendValue(buffer, row[slot])
 	}
 	return buffer
 }
@@ -46,7 +66,7 @@ func appendSlots(buffer []byte, slots []int, row []table.Value) []byte {
 // readSlots is the inverse of appendSlots, for the current row.
 func (executor *executor) readSlots(slots []int, reader *canon.Reader) {
 	for _, slot := range slots {
-		executor.ctx.Row[slot] = table.ReadValue(reader).Clone()
+		executor.ctx.Row[slot] = readValue(reader).Clone()
 	}
 }
 

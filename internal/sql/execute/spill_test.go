@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	sqlserver "github.com/vinterhall/vinterdb/internal/sql"
@@ -148,5 +149,49 @@ func TestSpillingEndsAtTheDiskLimitAndAtTheTimeout(t *testing.T) {
 	for timeout := 20; space.reservationCount.Load() == 0; timeout *= 2 {
 		sqltest.ExecuteAll(t, db, fmt.Sprint("SET max_execution_time = ", timeout))
 		require.Contains(t, readResult(db, "SELECT DISTINCT n, SLEEP(id = 1000 AND n > 1030000) FROM "+billionRows)[0], "Error 3024")
+	}
+}
+
+func TestConfidentialValuesSpillWithoutBeingDecrypted(t *testing.T) {
+	t.Parallel()
+	network := sqltest.NewNetwork(t, nil)
+	inMemory := network.StartNode(1, nil).OpenDB("")
+	spilling, space := openSpillingDatabase(t, network, 0, 1)
+	sqltest.ExecuteAll(t, inMemory, "CREATE TABLE bids (id INT PRIMARY KEY, lot INT, price INT, terms TEXT) POLICY (SELECT (price, terms) BY ALL ERASE BY ('party1'))",
+		"INSERT INTO bids VALUES "+repeatNumbered("(%[1]d, %[1]d % 7, 10 * %[1]d, NULLIF('terms %[1]d', 'terms 5'))", ",", 40),
+		"UPDATE bids SET price = 1 WHERE id = 3", "ERASE HISTORY (price) FROM bids WHERE id = 3")
+	for _, query := range []string{
+		"SELECT id, price, terms FROM bids ORDER BY lot",
+		"SELECT id, terms FROM bids ORDER BY price DESC",
+		"SELECT lot, ANY_VALUE(terms), SUM(price) FROM bids GROUP BY lot",
+		"SELECT id, price FROM bids GROUP BY lot, id + 0, id",
+		"SELECT DISTINCT lot, terms FROM bids",
+		"SELECT x.terms, y.price FROM bids x JOIN bids y ON y.lot = x.lot + 3",
+		"WITH c AS (SELECT id, terms FROM bids) SELECT * FROM c UNION ALL SELECT * FROM c WHERE id < 9",
+		"SELECT terms, RANK() OVER (PARTITION BY lot ORDER BY id), LAG(price) OVER (PARTITION BY lot ORDER BY id) FROM bids",
+		"SELECT id, IS_READABLE(price), IF(IS_READABLE(price), price, -1) FROM LEDGER_CHANGES('bids', 1, LEDGER_HEIGHT()) ORDER BY lot",
+	} {
+		expected := readResult(inMemory, query)
+		require.NotContains(t, expected[0], "Error", query)
+		space.reservationCount.Store(0)
+		assert.Equal(t, expected, readResult(spilling, query), query)
+		assert.Positive(t, space.reservationCount.Load(), query)
+	}
+}
+
+func TestSpilledGroupsRetainNoBufferOfTheSorter(t *testing.T) {
+	t.Parallel()
+	network := sqltest.NewNetwork(t, nil)
+	inMemory := network.StartNode(1, nil).OpenDB("")
+	spilling, _ := openSpillingDatabase(t, network, 0, 1)
+	sqltest.ExecuteAll(t, inMemory, "CREATE TABLE sums (id INT PRIMARY KEY, amount DECIMAL(60, 2), label TEXT)",
+		"INSERT INTO sums VALUES "+repeatNumbered("(%[1]d, %[1]d123456789012345678901234567890%[1]d, REPEAT('%[1]d', 300))", ",", 600))
+	for _, query := range []string{
+		"SELECT id % 250, SUM(DISTINCT amount), AVG(DISTINCT amount), SUM(amount), MIN(label), MAX(amount) FROM sums GROUP BY 1",
+		"SELECT id % 400, SUM(DISTINCT amount), GROUP_CONCAT(DISTINCT label), JSON_OBJECTAGG(label, amount) FROM sums GROUP BY 1 WITH ROLLUP",
+	} {
+		expected := readResult(inMemory, query)
+		require.NotContains(t, expected[0], "Error", query)
+		assert.True(t, slices.Equal(expected, readResult(spilling, query)), query)
 	}
 }
