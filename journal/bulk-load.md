@@ -23,7 +23,11 @@ A verifier also decodes, commits, hashes every byte four times, compresses it tw
 | Nearly every batch waits for one read of the archive, so replay counted as always busy | By reading the regulator: a throttle then shrinks at each sample | Overlapping reads count as delay only | Not measured by itself |
 | One slow read extended the pipeline by one batch | Execution waited for 28% of the time | Read ahead fully while any batch waits | None on the cluster: the reads took up to 430 ms, which exceeded the backlog |
 | Ten filters per random key, and their false positives | 11% of a verifier, and those reads | [Below](#the-covering-filter) | The lookups left the profile |
-| Maps of the uncommitted unique keys | 16% of the execute stage on the cluster | A flat set | Not measured by itself |
+| Maps of the uncommitted unique keys | 16% of the execute stage on the cluster | A flat set, and then a summary bit per slot | The set alone took 12%, because it missed the cache as often. The bit was not measured |
+
+After these the cluster loaded about 200,000 rows per second, so **the target is missed**. A trace of its verifier shows no wait for the store, and the pipeline's workers running for 6.6 s to get 3.9 s of CPU time.
+With that steal time the execute stage, at 2.6 µs of CPU time per row, is busy about 87% of the time, while the process uses 3.2 cores. We have no run with 8 undisturbed cores per node.
+The next step would be to check a bulk insert's keys against each other before the serial stage. That would need a second implementation of the checks and their metering.
 
 ## Compression
 
@@ -65,6 +69,7 @@ It is not stored: rewriting a gigabyte in a sync point would stall replay for lo
 | Filters of a unique key that ascends at many points | All were loaded, about 5 GB, although new keys fall into few ranges | Only the packs in use pass to a merged run |
 | Filters during a switch | Those of the inputs and of the result | The same, but only for random keys: 0.9 GB more at the merge of base 285, which is the largest below 3.9 billion rows |
 | That merge | 4 billion entries, and a restart began it again | It saves a checkpoint after every 512 MiB |
+| Memory | The heap could grow to three quarters of the memory, beside the mapped filters | The default limit subtracts them |
 | Replaced runs | Twice the current ones after a load, and more each day, for the trust period | As much as the current ones |
 | A catch-up over 666 small bases | 14.5 s, because the builder fell behind replay and each waiting base slowed lookups and manifests | 5.8 and 6.4 s: one switch takes up to 32 runs, and merges start without polling |
 
