@@ -84,7 +84,7 @@ A local archive has only the verifier as a reader, which builds its runs again a
 - The builder changed a cursor's entry in place, which corrupted the next delta-coded version.
 - We ran the fault, tamper and simulation suites with a boundary every 128 KiB. A verifier that caught up hung there: small files of ended bases were never emptied, so the other runs were rewritten without end.
 - With `base_mib` 1, an empty verifier of the fault tests needed over 60 s to catch up under load, and 22 s without boundaries. Each boundary is a sync point, and each change of the local runs takes time for all runs of all waiting bases.
-  The tests then used 2 and 6, until [the builder kept up](bulk-load.md#at-2-billion-rows). The default is 2,048.
+  The tests use 2 and 6, and the default is 2,048. The growth with the waiting bases [is gone](bulk-load.md#at-2-billion-rows), but not the sync points.
   An independent model-run test timed an empty verifier at 2.8, 6.5 and 17 s for 189, 373 and 740 boundaries, and at 3 s for the last load without any. Over a third of its CPU time went to rewriting the manifest and planning merges,
   which grow with the waiting bases. So a boundary costs about 20 ms, which matters only for bases that replay in less than a second.
 - The indexes of the system tables moved to the archive too, so [a node could not start during an outage](bugs/start-needs-the-archive.md).

@@ -73,6 +73,9 @@ It is not stored: rewriting a gigabyte in a sync point would stall replay for lo
 | Replaced runs | Twice the current ones after a load, and more each day, for the trust period | As much as the current ones |
 | A catch-up over 666 small bases | 14.5 s, because the builder fell behind replay and each waiting base slowed lookups and manifests | 5.8 and 6.4 s: one switch takes up to 32 runs, and merges start without polling |
 
+The fault suite still cannot use a `base_mib` of 1. Its default runs passed four times, but in one with 40 faults a verifier that rebuilt its state passed only 1,009 of 1,537 boundaries in 60 s.
+The rate was a constant 17 per second, on a disk that all nodes shared, so we suspect the fsyncs of each sync point and run.
+
 We did not parallelize a merge. The schedule lets later merges run beside the largest, and we estimate all of them together at 1.2 µs per row.
 
 ## The steady state
