@@ -113,6 +113,30 @@ Only a sixth of the aborts were known at `COMMIT`, because the origin checks onl
 With 24 connections it gave 1,968 and 1,972 tx/s against 1,748 to 1,899, but MariaDB beside it was 4% faster too. It was removed, also because such an error cannot name its position.
 Waits within a party were not built: their [simulation](range-conflicts.md#scheduling-at-the-origin) gains 5%.
 
+## Workers that block for the next request
+
+On 16 cores a node has four threads, so no worker spins. Each request then woke the thread in Go's poller, which woke another to take its worker or its place. That was a fifth of a replica node's CPU time in `tpcc`,
+against 38% for the statements. Now up to two idle workers block in `epoll_pwait` for 1 ms and keep their processors, provided that another processor is idle.
+
+[An earlier attempt](origin-cost.md#tried-without-gain) had seen no gain in whole alternating runs. This time one network per variant stayed up on the same eight cores, and sysbench took turns among them.
+Cells are medians of four turns of 1 s, on a busy Xeon VM. Each block of rows is one such comparison.
+
+| tx/s, and the replica nodes' CPU µs per transaction | Control | One worker | Two | Three |
+|---|--:|--:|--:|--:|
+| Point reads, 1 connection | 10,808; 67 | 15,780; 39 | 16,674; 38 | |
+| `oltp_read_write`, 3 connections | 384; 4,958 | 468; 4,269 | 462; 4,307 | |
+| 12 connections | 701; 3,495 | 788; 3,617 | 783; 3,577 | |
+| *Except after a handler has parked, which was chosen* | | | | |
+| Serial commits | 602; 2,025 | 613; 1,971 | 541; 2,084 | 579; 1,977 |
+| `oltp_read_write`, 6 connections | 744; 4,112 | 857; 3,598 | 864; 3,541 | 820; 3,578 |
+| 18 connections | 1,053; 3,182 | 1,074; 3,228 | 1,154; 3,101 | 1,145; 3,109 |
+
+Turns of one variant differed by up to 50%, so these do not rank the variants. The exception is a precaution: a parked commit has just woken the submitter, which another thread would have to steal, and that takes long on a host with steal time.
+With 300 tx/s of its own clients beside many-origin replay, a node used 1.5% less CPU time than its sibling without the change, in two runs with swapped builds. A saturated node has no idle processor, and is unchanged.
+
+The commit is what remains. A trace of system calls shows no step of a lone commit's 1,550 µs above 200, except the sync with 380, and [none can be removed for much](process-budget.md#bounds).
+A hot row's lock passes on once per commit, at the rate of serial commits: 464 per second with 12 connections on three nodes, against 445.
+
 ## Lock queues
 
 With 768 connections that lock and update one of 1,000 Zipf rows, 6% of the transactions got error 1637. The hottest row commits once per commit latency, so nearly all connections queue for it, for about 2 s.

@@ -62,7 +62,7 @@ The timer is now off while requests wait for longer than its interval anyway.
 
 | Attempt | Result |
 |---|---|
-| An idle worker blocks in `epoll_pwait` for single requests ("Let an idle SQL worker wait for the next request on its own thread") | Within the noise at 320 and 1,000 tx/s, and with sysbench |
+| An idle worker blocks in `epoll_pwait` for single requests ("Let an idle SQL worker wait for the next request on its own thread") | Within the noise at 320 and 1,000 tx/s, and with sysbench. [A finer comparison](application-sql.md#workers-that-block-for-the-next-request) later found a gain |
 | All handlers of a poll read, then all execute, then all write, to reuse cached code ("Try running the reads, handlers and writes of a poll in phases") | 205 and 211 µs against 221 and 220, with the verifiers differing as much. 7% more at saturation |
 | Huge pages for the executable | Not built: the kernel already mapped 14 of its 17 MiB of code that way |
 | Specialized statements, arenas, fewer checks at the origin | Not built; see below |
