@@ -68,6 +68,7 @@ So a row needs about 4.3 KB, against a target of 8. An absence typically needs 2
 ## An independent model-run test
 
 Two random histories of 260 successful statements with rewrites, renames across databases, erasures and hostile names gave the same rows from `vinterdb sql --export --height` as from `ledger_as_of`, in 312 comparisons.
+So did six ranges that start or end inside a running or a failing rewrite of 151,000 rows, under concurrent writes.
 An export of 10 million rows resumed after its client and its verifier were killed, and a backup of a pruned replica node gave the same row files. 2,022 tables took 7 s.
 
 - An outage of the archive during a stream arrived as status 500, so the client did not retry it. A trailer now has the status. Retries then had to count finished segments as progress, because each failed attempt reads rows.

@@ -143,3 +143,16 @@ func TestProofsRevealNoKeyLostUnderFormerName(t *testing.T) {
 		}
 	}
 }
+
+func TestSearchRevealsNoKeyFromAnotherName(t *testing.T) {
+	network := startNetwork(t)
+	covered := network.executeSQL("party1", "CREATE TABLE payroll (id INT PRIMARY KEY)", "INSERT INTO payroll VALUES (1)", "DELETE FROM payroll", "RENAME TABLE payroll TO shared",
+		"CREATE TABLE lent (id INT PRIMARY KEY)")
+	network.executeSQL("party1", "RENAME TABLE lent TO hidden", "INSERT INTO hidden VALUES (1)")
+	limited := network.issueToken("limited", time.Hour, httpapi.ScopeAudit, "trade.shared", "trade.lent")
+	for _, name := range []string{"shared", "lent"} {
+		path := fmt.Sprintf("rows?table=trade.%s&height=%d&from=1&to=1", name, covered.Height)
+		require.Contains(t, network.requireStatus(http.StatusOK, network.GetNode(verifierName).Token, path), "absent_key", name)
+		require.NotContains(t, network.requireStatus(http.StatusOK, limited, path), "absent_key", name)
+	}
+}

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -27,6 +29,11 @@ type apiRequest struct {
 // allowsTable reports whether schema is not nil and the grant covers its name.
 func (request apiRequest) allowsTable(schema *table.Schema) bool {
 	return schema != nil && request.grant.AllowsTable(schema.Database, schema.Name)
+}
+
+// allowsDefinitions reports whether the grant covers every name in changeList.
+func (request apiRequest) allowsDefinitions(changeList *history.Timeline) bool {
+	return !slices.ContainsFunc(changeList.Definitions, func(definition *history.Definition) bool { return !request.allowsTable(definition.Schema) })
 }
 
 func (request apiRequest) allowsAllTables() bool { return len(request.grant.Tables) == 0 }

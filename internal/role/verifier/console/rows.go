@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/audit"
+	"github.com/vinterhall/vinterdb/internal/party/changelist"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/history"
@@ -79,15 +80,20 @@ func (console *Console) listRows(ctx context.Context, request apiRequest) (*rowP
 	}
 	page := buildRowPage(selected.Schema, collector)
 	if isSingleKey && len(page.Rows) == 0 && searched.isExact {
-		page.AbsentKey, err = console.findAbsentKey(selected, searched.keyRange.From)
+		page.AbsentKey, err = console.findAbsentKey(request, selected, searched.keyRange.From)
 	}
 	return page, err
 }
 
-// findAbsentKey returns key if its row was deleted up to the selected height, or inserted after it. Otherwise it returns nil.
-func (console *Console) findAbsentKey(selected selection, key []byte) ([]byte, error) {
+// findAbsentKey returns key if its row was deleted up to the selected height, or inserted after it. It returns nil otherwise,
+// and if that may have happened under a name that the grant does not cover.
+func (console *Console) findAbsentKey(request apiRequest, selected selection, key []byte) ([]byte, error) {
 	snapshot := console.source.State.Snapshot()
-	if snapshot.Catalog().GetSchema(selected.Schema.ID) == nil {
+	changeList, err := changelist.LoadTimeline(console.source.Ledger, console.source.State, snapshot, selected.Schema.Database, selected.Schema.Name)
+	if err != nil || !request.allowsDefinitions(changeList) {
+		return nil, err
+	}
+	if !request.allowsTable(snapshot.Catalog().GetSchema(selected.Schema.ID)) {
 		snapshot = selected.snapshot
 	}
 	if _, isFound, err := snapshot.GetVersion(selected.Schema.ID, key); !isFound || err != nil {

@@ -60,8 +60,7 @@ func (console *Console) readTimeline(ctx context.Context, request apiRequest) (*
 		return nil, fmt.Errorf("%w: key=%x: %w", audit.ErrInvalidQuery, encodedKey, err)
 	}
 	page := &timeline{KeyText: key.String(), Height: newest.Height(), Versions: []timelineEntry{}}
-	page.MayOmitVersions = len(changeList.ListKeyChanges()) > 0 ||
-		slices.ContainsFunc(changeList.Definitions, func(definition *history.Definition) bool { return !request.allowsTable(definition.Schema) })
+	page.MayOmitVersions = len(changeList.ListKeyChanges()) > 0 || !request.allowsDefinitions(changeList)
 	origins, previous := changelist.OriginReader{Ledger: source.Ledger}, history.Never
 	rowSource := changelist.NewRowSource(source.State, keys)
 	maxVersionCount, keyChanges := pageSize, keyChangeFinder{source.State, maxKeyChangeVersionCount}
