@@ -53,7 +53,18 @@ A witness took 17 to 42 B per transaction, for 0.13 to 0.4 entries, most of them
 
 The trial run was 6.5% of the replica node's profile, or 26 µs per own transaction, and has no dominant part. Requests were 2.3%, and verifying witnesses 0.9%. The verifier's excess is not witnesses: 13 µs are compression, and 9 are the
 measurements of its directory, which do not grow with the rate. At 2,500 tx/s the replica nodes took 476 to 507 µs with witnesses and 386 to 467 without, but batches of one or two transactions dominate there, and waiting made the control's larger.
-So witnesses save CPU time only where a node replays far more than it originates. No run here came near 50,000 tx/s.
+So witnesses save CPU time only where a node replays far more than it originates.
+
+Larger batches make the small state cheaper, and so the ratio worse. An offered 12,000 tx/s overloaded six shared cores in every run. The CPU times below are scaled to the writes that completed, so they are approximate.
+
+| Network | Completed tx/s | Replica node, µs per transaction | Verifier |
+|---|--:|--:|--:|
+| 100,000 rows without an archive (control) | 11,300 | 71 | 24 |
+| 4 million rows, prefetching, two runs | 9,300; 5,900 | 105; 105 | 56; 45 |
+| 4 million rows, witnesses, two runs | 11,000; 10,800 | 110; 121 | 44; 42 |
+
+That misses the target of 1.25, by a ratio of about 1.6 and 1.8. Each replica node originates half of the transactions here, and with them half of the trial runs and requests, where 120 nodes would share them.
+No run came near 50,000 tx/s.
 
 ## What went wrong
 
