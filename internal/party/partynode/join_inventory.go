@@ -14,6 +14,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 // A verifier without data gets an inventory, adopts its sealed ledger, and joins the state at its boundary.
@@ -180,6 +181,9 @@ func (partyNode *Node) confirmInventory(ctx context.Context, joined *state.Store
 			err = partyNode.confirmHash(ctx, requestResultHash, partyNode.joinInventory.Height(), hash, head.attesterCount)
 		}
 	}
+	progressContext, stopProgress := context.WithCancel(ctx)
+	defer stopProgress()
+	go partyNode.logLedgerProgress(progressContext, head.Height)
 	for err == nil && partyNode.Ledger.Height() < head.Height {
 		if err = notify.Sleep(ctx, repairPollInterval); err == nil && partyNode.Ledger.Membership().Latest().Epoch > head.Epoch {
 			err = errOtherBranch
@@ -197,4 +201,12 @@ func (partyNode *Node) confirmInventory(ctx context.Context, joined *state.Store
 		partyNode.runtime.Logger.Warn("no snapshot is available; replaying instead", "error", errors.Join(err, targetErr))
 	}
 	return target, ctx.Err()
+}
+
+// logLedgerProgress runs until ctx ends.
+func (partyNode *Node) logLedgerProgress(ctx context.Context, inventoryHeight proof.Height) {
+	const interval = 10 * time.Second
+	for notify.Sleep(ctx, interval) == nil {
+		partyNode.runtime.Logger.Info("copying the batches that the inventory does not have sealed", "height", partyNode.Ledger.Height(), "inventory_height", inventoryHeight)
+	}
 }

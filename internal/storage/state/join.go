@@ -199,8 +199,8 @@ func (joiner *joiner) fetchPlanFrom(peer Peer, kind planKind) ([]byte, error) {
 	defer store.SuspendPacing()()
 	var plan *joinPlan
 	request := planRequest{rootHeight: joiner.RootHeight, kind: kind}
-	if kind == planLiveRows {
-		request.maxRowCount = joiner.options.MaxLocalBytes / indexBytesPerRow
+	if kind == planLiveRows && joiner.canJoinFromBase() {
+		request.maxRowCount = min(joiner.options.MaxLocalBytes/indexBytesPerRow, maxIndexedRowCount)
 	}
 	exportKind, encodedRequest := request.encode()
 	err = peer.Fetch(exportKind, encodedRequest, func(stream io.Reader) (err error) {

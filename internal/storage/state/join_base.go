@@ -43,7 +43,7 @@ const (
 type planRequest struct {
 	rootHeight proof.Height
 	kind       planKind
-	// maxRowCount, unless 0, spares both nodes a plan of more rows, which the receiver would refuse.
+	// maxRowCount, unless 0, says that the receiver waits for a planFromBase if there are more rows and a base is in effect.
 	maxRowCount uint64
 }
 
@@ -71,6 +71,9 @@ func decodePlanRequest(kind ExportKind, encoded []byte) (planRequest, error) {
 
 // indexBytesPerRow is a low estimate of a row's local index entries, with the runs from which a join merges them.
 const indexBytesPerRow = 40
+
+// maxIndexedRowCount is what a join indexes in some seconds. With more rows, it is faster to wait for the party's verifier.
+const maxIndexedRowCount = 4 << 20
 
 // writeBaseRuns starts a plan with the runs in effect at windowBase, and returns their boundary.
 func (store *Store) writeBaseRuns(output io.Writer, windowBase proof.Height) (proof.Height, error) {

@@ -77,7 +77,9 @@ func (store *Store) exportJoinPlan(output io.Writer, kind ExportKind, encodedReq
 		return err
 	}
 	if _, rowCount := snapshot.CountVersionsAndRows(); request.maxRowCount > 0 && rowCount > request.maxRowCount {
-		return fmt.Errorf("the indexes of %d rows exceed the local limit, so the join needs base runs from the party's verifier", rowCount)
+		if _, err := store.writeBaseRuns(io.Discard, height); err == nil {
+			return fmt.Errorf("row_count=%d exceeds max_row_count=%d, so the join needs base runs from the party's verifier", rowCount, request.maxRowCount)
+		}
 	}
 	exporter := planExporter{store, snapshot, request.kind, bufio.NewWriterSize(output, planBufferBytes)}
 	err = exporter.writeRecord(header)
