@@ -3,6 +3,7 @@ package sql_test
 import (
 	"database/sql"
 	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -233,6 +234,34 @@ func TestRefusalRestoresNoTableThatWasLoadedOrThatAnotherSessionWrote(t *testing
 	assertStatementError(t, db, "INSERT INTO items VALUES (3)", "could not be restored, and its earlier rows are at height")
 	require.Equal(t, "3", sqltest.QueryText(t, other, "SELECT id FROM items"))
 	assertStatementError(t, other, "SELECT * FROM obsolete", "Error 1146")
+}
+
+func TestRestorationKeepsWhatAnotherSessionCommitsBeforeItsDrop(t *testing.T) {
+	const creation = "CREATE TABLE items (id INT PRIMARY KEY, quantity INT)"
+	for change, expectedTotal := range map[string]string{
+		"INSERT INTO items VALUES (3, 5)":              "7",
+		"UPDATE items SET quantity = 9":                "9",
+		"RENAME TABLE items TO loaded, spare TO items": "4",
+	} {
+		for _, isDuringDrop := range []bool{false, true} {
+			network := sqltest.NewNetwork(t, nil)
+			node := network.StartNode(1, nil)
+			db, other := node.OpenDB(""), network.StartNode(1, nil).OpenDB("")
+			db.SetMaxOpenConns(1)
+			sqltest.ExecuteAll(t, db, creation, "INSERT INTO items VALUES (1, 1)", "CREATE TABLE spare LIKE items", "INSERT INTO spare VALUES (4, 4)",
+				dumpSettings, "DROP TABLE items", creation, "INSERT INTO items VALUES (2, 2)")
+			if isDuringDrop {
+				node.BeforeCommit.Store(new(sync.OnceValue(func() error {
+					_, err := other.Exec(change)
+					return err
+				})))
+			} else {
+				sqltest.ExecuteAll(t, other, change)
+			}
+			assertStatementError(t, db, "INSERT INTO items VALUES (5, 'not a number')", "another session has created or written the table since")
+			require.Equal(t, expectedTotal, sqltest.QueryText(t, other, "SELECT SUM(quantity) FROM items"), "%s, isDuringDrop=%t", change, isDuringDrop)
+		}
+	}
 }
 
 func TestRefusedReloadIsRestoredAfterCommentsAndAtCommit(t *testing.T) {

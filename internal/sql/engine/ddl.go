@@ -26,7 +26,8 @@ import (
 
 // executeDDL commits an open transaction and then the schema statement, as MySQL does.
 // It returns once the change is in force, or with sqlerror.CodeVotePending if votes are missing.
-func (session *Session) executeDDL(statement *parse.Statement) error {
+// checkPrecondition, unless nil, runs first in each attempt of the statement's transaction.
+func (session *Session) executeDDL(statement *parse.Statement, checkPrecondition func(*txn.Transaction) error) error {
 	if err := session.commitImplicitly(); err != nil {
 		return err
 	}
@@ -35,6 +36,11 @@ func (session *Session) executeDDL(statement *parse.Statement) error {
 	defer execution.release()
 	commit, err := session.runAutocommit(true, func(transaction *txn.Transaction) (err error) {
 		execution.beginAttempt(session.Context(), transaction, true)
+		if checkPrecondition != nil {
+			if err := checkPrecondition(transaction); err != nil {
+				return err
+			}
+		}
 		planned, err = execution.planDDL(statement)
 		for _, command := range planned.Commands {
 			if alteration, isAlteration := command.(txbody.AlterTable); err == nil && isAlteration && !session.KeepsZeroAutoIncrement {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/template"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
+	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -42,6 +44,8 @@ type reloadedTable struct {
 	nextAutoIncrement uint64
 	// isOfDatabase says that the whole database was dropped.
 	isOfDatabase bool
+	// createdID is that of the table which the dump has created under name, or 0.
+	createdID table.ID
 	// committedRowCount bounds the row versions that the session has added since it created the table.
 	committedRowCount uint64
 	// pendingRowCount is the number of rows that the open transaction has affected.
@@ -55,11 +59,23 @@ func (reloaded *reloadedTable) hasName(name ddl.Name) bool {
 
 // recordReloadedTables follows the commit of planned.
 func (dumps *dumpLoader) recordReloadedTables(planned *ddl.Plan, commit Commit, isOfDatabase bool) {
+	for _, reloaded := range dumps.reloadedTables {
+		if reloaded.createdID == 0 && reloaded.hasName(planned.Table) && slices.ContainsFunc(planned.Commands, isTableCreation) {
+			if created := dumps.session.engine.node.Store().Snapshot().Catalog().FindSchema(planned.Table.Database, planned.Table.Table); created != nil {
+				reloaded.createdID = created.ID
+			}
+		}
+	}
 	for _, schema := range planned.ReloadedTables {
 		added := &reloadedTable{name: ddl.Name{Database: schema.Database, Table: schema.Name}, commit: commit, isOfDatabase: isOfDatabase}
 		added.nextAutoIncrement, _ = dumps.session.engine.node.PeekAutoIncrement(schema.ID) // Without it, the restored rows determine the counter.
 		dumps.reloadedTables = append(slices.DeleteFunc(dumps.reloadedTables, func(other *reloadedTable) bool { return other.hasName(added.name) }), added)
 	}
+}
+
+func isTableCreation(command txbody.Command) bool {
+	_, isCreation := command.(txbody.CreateTable)
+	return isCreation
 }
 
 // findReloadedTable returns nil unless text creates or fills one of session.dumps.reloadedTables.
@@ -171,18 +187,15 @@ func (dumps *dumpLoader) restoreTable(reloaded *reloadedTable) error {
 func (dumps *dumpLoader) recreateTable(reloaded *reloadedTable, earlier *state.Snapshot, schema *table.Schema) error {
 	store, name := dumps.session.engine.node.Store(), reloaded.name
 	dumps.session.database, dumps.session.IsAutocommit, dumps.session.KeepsZeroAutoIncrement, dumps.session.TimeZone = name.Database, true, true, time.UTC
-	if loaded := store.Snapshot().Catalog().FindSchema(name.Database, name.Table); loaded != nil {
-		if !reloaded.isCreated || store.Snapshot().VersionCount(loaded.ID) > reloaded.committedRowCount {
-			return sqlerror.NewError(sqlerror.CodeConflict, "another session has created or written the table since")
-		}
+	if store.Snapshot().Catalog().FindSchema(name.Database, name.Table) != nil {
 		if err := dumps.session.runIsolated(func() error {
 			// A dump's DROP would refuse a table that cannot be filled.
-			return cmp.Or(dumps.session.Set(variable.UniqueChecks, table.NewBool(true)), dumps.executeInternalDDL(fmt.Sprint("DROP TABLE ", name)))
+			return cmp.Or(dumps.session.Set(variable.UniqueChecks, table.NewBool(true)), dumps.executeInternalDDL(fmt.Sprint("DROP TABLE ", name), reloaded.checkSoleWriter))
 		}); err != nil {
 			return err
 		}
 	}
-	if err := dumps.executeInternalDDL(ddl.FormatCreateTable(schema, earlier.Catalog(), dumps.session.engine.getMembership(), reloaded.nextAutoIncrement, time.UTC)); err != nil {
+	if err := dumps.executeInternalDDL(ddl.FormatCreateTable(schema, earlier.Catalog(), dumps.session.engine.getMembership(), reloaded.nextAutoIncrement, time.UTC), nil); err != nil {
 		return err
 	}
 	// The batch of the DROP can have written to the table before it.
@@ -191,6 +204,16 @@ func (dumps *dumpLoader) recreateTable(reloaded *reloadedTable, earlier *state.S
 		return err
 	}
 	return dumps.copyRows(final, schema)
+}
+
+// checkSoleWriter fails unless the table of that name is the one that the dump created, and has only the dump's row versions.
+// It reads the whole table, so transaction aborts if another write precedes its commit.
+func (reloaded *reloadedTable) checkSoleWriter(transaction *txn.Transaction) error {
+	loaded := transaction.Catalog().FindSchema(reloaded.name.Database, reloaded.name.Table)
+	if loaded == nil || loaded.ID != reloaded.createdID || transaction.Snapshot().VersionCount(loaded.ID) > reloaded.committedRowCount {
+		return errors.New("another session has created or written the table since")
+	}
+	return transaction.RecordRange(loaded, state.Range{Index: table.PrimaryIndex}, table.AllColumns)
 }
 
 // copyRows inserts the rows that schema has in source into the present table of that name.

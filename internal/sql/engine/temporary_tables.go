@@ -122,7 +122,7 @@ func (execution *execution) executeSchemaStatement(cached *statement) (result dm
 	case tree != nil && tree.Action == ast.DropStr && len(tree.FromTables) > 0 && (tree.Temporary || mentioned != nil):
 		return result, session.dropTemporaryTables(tree, cached.database)
 	case mentioned == nil:
-		return result, execution.executeStandaloneRequest(cached, func() error { return session.executeDDL(cached.parsed) })
+		return result, execution.executeStandaloneRequest(cached, func() error { return session.executeDDL(cached.parsed, nil) })
 	case isAlteration && session.temporaryTables.findNamedTable(alteration.Table, cached.database) == mentioned:
 		return result, execution.changeTemporaryIndexes(cached, mentioned)
 	case tree != nil && tree.Action == ast.TruncateStr:

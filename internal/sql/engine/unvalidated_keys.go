@@ -13,6 +13,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 	"github.com/vinterhall/vinterdb/internal/sql/variable"
+	"github.com/vinterhall/vinterdb/internal/txn"
 )
 
 // recordUnvalidatedTables notes the tables whose foreign keys the next SET foreign_key_checks = 1 validates.
@@ -75,7 +76,7 @@ func (dumps *dumpLoader) runValidationJobs() error {
 	var failures []string
 	for _, name := range dumps.unvalidatedTables {
 		text := fmt.Sprintf("ALTER TABLE %s ENABLE KEYS", name)
-		if err := dumps.executeInternalDDL(text); err != nil {
+		if err := dumps.executeInternalDDL(text, nil); err != nil {
 			cause := clienterror.Build(err)
 			code, failures = cmp.Or(code, cause.Code), append(failures, text+" failed: "+cause.Message)
 		}
@@ -88,10 +89,10 @@ func (dumps *dumpLoader) runValidationJobs() error {
 }
 
 // executeInternalDDL commits a schema statement without the client's transaction, idempotency key or last receipt.
-func (dumps *dumpLoader) executeInternalDDL(text string) error {
+func (dumps *dumpLoader) executeInternalDDL(text string, checkPrecondition func(*txn.Transaction) error) error {
 	statement, err := parse.Parse(text, parse.Options{})
 	if err != nil {
 		return err
 	}
-	return dumps.session.runIsolated(func() error { return dumps.session.executeDDL(statement) })
+	return dumps.session.runIsolated(func() error { return dumps.session.executeDDL(statement, checkPrecondition) })
 }
