@@ -146,6 +146,7 @@ func newKeyAddCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&addition.OutputDirectory, "output", "", "directory for the node's key, configuration, membership file, secrets and certificate")
 	flags.StringVar(&addition.AuthorityDirectory, "ca-directory", "", "directory of ca.crt and ca.key, for a party with TLS (default that of --admin-key)")
+	flags.BoolVar(&addition.IsReadOnly, "read-only", false, "configure a replica node for reports, which refuses writes and delays no commit")
 	publicKey := flags.String("public-key", "", "first line of 'vinterdb key generate --party', for a key that stays on the node's machine (default a new key)")
 	proofText := flags.String("possession-proof", "", "its second line, required from format version 4")
 	return setAdminAction(command, runningNodeUsage, func(admin governance.PartyAdmin, arguments []string) (fmt.Stringer, error) {

@@ -50,6 +50,8 @@ type Status struct {
 	// LacksReaderKey is set on a replica node until its party has published its first key for confidential columns, and
 	// while the node has a wrong or retired party secret.
 	LacksReaderKey bool `json:"lacks_reader_key,omitzero"`
+	// ReadOnly is set on a replica node that refuses SQL writes.
+	ReadOnly bool `json:"read_only,omitzero"`
 	// Leader is set on log nodes only.
 	Leader *bool `json:"leader,omitempty"`
 

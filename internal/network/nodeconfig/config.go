@@ -70,6 +70,8 @@ type SQLConfig struct {
 	// SlowQueryMilliseconds, unless 0, logs the statements that take that long. AccessLog logs all logins and statements.
 	SlowQueryMilliseconds int  `toml:"slow_query_ms,omitzero"`
 	AccessLog             bool `toml:"access_log,omitempty"`
+	// IsReadOnly makes the node refuse SQL writes, and keeps it off the commit path of its siblings.
+	IsReadOnly bool `toml:"read_only,omitempty"`
 }
 
 // TLSConfig names the PEM files for SQL and HTTP clients. They are required off loopback.

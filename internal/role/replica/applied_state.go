@@ -129,13 +129,25 @@ func (r *replica) publishAppliedState(next appliedState, header *proof.Header, i
 				siblingMarks = append(siblingMarks, marks[member.ID])
 			}
 		}
-		next.mark = marks[r.runtime.Self.ID]
+		if next.mark = marks[r.runtime.Self.ID]; r.isReadOnly() {
+			next.mark = max(next.mark, sibling.Detached)
+		}
 		next.needsReports = membership.Rules().SiblingsRequestReports() && sibling.NeedsReports(siblingMarks)
 		r.siblings.SetMembers(next.replicas, marks, membership.Rules())
 	}
 	r.applied.Store(&next)
 	r.appliedChanged.Broadcast()
 	return nil
+}
+
+func (r *replica) isReadOnly() bool { return r.runtime.Config.SQL.IsReadOnly }
+
+// getServingMark returns the mark that this node has while it is healthy.
+func (r *replica) getServingMark(current *appliedState) sibling.Mark {
+	if r.isReadOnly() {
+		return sibling.SelectReadOnlyMark(current.membership.Rules())
+	}
+	return sibling.Attached
 }
 
 func formatMarkName(id proof.NodeID) string { return fmt.Sprintf("sibling/%d", id) }

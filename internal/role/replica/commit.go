@@ -10,6 +10,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/party/contention"
+	"github.com/vinterhall/vinterdb/internal/sql/engine"
 	"github.com/vinterhall/vinterdb/internal/txn"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/format"
@@ -27,6 +28,9 @@ const (
 // Commit orders a transaction and returns its outcome once every node of the party that serves
 // unlabeled reads has applied it.
 func (r *replica) Commit(ctx context.Context, request txn.CommitRequest) (txn.CommitResult, error) {
+	if r.isReadOnly() {
+		return txn.CommitResult{}, engine.ErrReadOnlyNode
+	}
 	r.activeCommitCount.Add(1)
 	defer r.activeCommitCount.Add(-1)
 	if r.isDraining.Load() {

@@ -98,10 +98,20 @@ func (r *replica) hasAnsweredCommits(current *appliedState, readStart time.Time)
 }
 
 // findReadHeight decides a read for a detached sibling. A stopping node has promised to serve none.
-func (r *replica) findReadHeight() (proof.Height, bool) {
+// Only for a read-only sibling can this node lack a report, which takes a round trip.
+func (r *replica) findReadHeight() (height proof.Height, found bool) {
 	start := time.Now()
-	current := r.applied.Load()
-	return current.height, !r.isStale(current) && r.hasAnsweredCommits(current, start) && !r.isDraining.Load()
+	isDecided := func() bool {
+		current := r.applied.Load()
+		height, found = current.height, !r.isStale(current) && r.hasAnsweredCommits(current, start) && !r.isDraining.Load()
+		return found || !current.needsReports
+	}
+	if !isDecided() {
+		ctx, cancel := context.WithTimeout(context.Background(), 2*sibling.ReportLifetime)
+		defer cancel()
+		_ = r.waitUntil(ctx, isDecided) // found is false after the timeout.
+	}
+	return height, found
 }
 
 // hasConfirmation reports whether a node with the given applied state and mark may serve a read that began at readStart.

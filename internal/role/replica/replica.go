@@ -83,7 +83,9 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	r := &replica{runtime: runtime, waitingReads: make(chan *waitingRead, maxWaitingReads), readsStopped: make(chan struct{})}
 	r.advancer = newSnapshotAdvancer(r.runtime.Logger)
 	r.pacer = newReplayPacer(func() bool { return r.Store().IsSyncLate() })
-	r.partyNode, err = partynode.Open(ctx, runtime, partynode.Options{IsSlow: func() bool { return r.siblings.GetWithdrawal() >= sibling.LeftCommitPath }})
+	r.partyNode, err = partynode.Open(ctx, runtime, partynode.Options{IsSlow: func() bool {
+		return r.isReadOnly() || r.siblings.GetWithdrawal() >= sibling.LeftCommitPath
+	}})
 	if err != nil {
 		return err
 	}
@@ -98,7 +100,7 @@ func Run(ctx context.Context, runtime *node.Runtime) (err error) {
 	r.scheduler = contention.NewScheduler(contention.Config{Self: runtime.Self.ID, Leader: r.leases, WaitForHeight: r.WaitForHeight})
 	r.siblings = sibling.NewGroup(sibling.Config{
 		Self: runtime.Self, Endpoint: runtime.Endpoint, WriteMark: r.writeMark, IsCaughtUp: r.isCaughtUp, FindReadHeight: r.findReadHeight,
-		GetLoad: r.getLoad, Logger: runtime.Logger,
+		IsReadOnly: r.isReadOnly(), GetLoad: r.getLoad, Logger: runtime.Logger,
 	})
 	if err := r.loadAppliedState(); err != nil {
 		return err
@@ -121,7 +123,9 @@ func (r *replica) run(ctx context.Context) error {
 	defer stopWorkers()
 	group, workerContext := errgroup.WithContext(workerContext)
 	group.Go(func() error { return r.partyNode.Run(workerContext, r.observeBatch) })
-	group.Go(func() error { return r.partyNode.ReportReplay(workerContext, r.submitter.log) })
+	if !r.isReadOnly() { // The log slows no party for a node that only serves reports.
+		group.Go(func() error { return r.partyNode.ReportReplay(workerContext, r.submitter.log) })
+	}
 	for _, worker := range []func(context.Context) error{
 		r.submitter.log.Run, r.submitter.run, r.submitter.slotted.run, r.siblings.Run, r.leases.Run, r.driveSchemaJobs, r.reportBaseRuns, r.maintainReaderKey, r.releaseReads,
 	} {
@@ -141,7 +145,7 @@ func (r *replica) run(ctx context.Context) error {
 		markContext, cancel := context.WithTimeout(workerContext, drainTimeout)
 		defer cancel()
 		// Without the mark, the siblings detach this node themselves after one slow commit.
-		if len(r.applied.Load().replicas) > 1 {
+		if len(r.applied.Load().replicas) > 1 && !r.isReadOnly() {
 			_ = r.writeMark(markContext, r.runtime.Self.ID, sibling.Stopped)
 		}
 		return nil
@@ -179,7 +183,7 @@ func (r *replica) getStatus() httpapi.Status {
 			status.Ready, status.Detail = false, "no connection to the log leader"
 		}
 	}
-	status.LacksReaderKey = r.lacksReaderKey()
+	status.LacksReaderKey, status.ReadOnly = r.lacksReaderKey(), r.isReadOnly()
 	status.CountersignedHeight = r.GetCountersignedHeight(r.Party())
 	if status.CountersignedHeight > 0 {
 		status.CountersignatureLagSeconds = r.partyNode.GetCountersignatureLag(status.CountersignedHeight)

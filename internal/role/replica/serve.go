@@ -48,7 +48,7 @@ func (r *replica) waitUntilServable(ctx context.Context) error {
 		current := r.applied.Load()
 		if !r.isStale(current) {
 			// Clients would slow the rest of the catch-up, and a detached node's reads wait for a heartbeat.
-			return r.isCaughtUp() && current.mark == sibling.Attached || time.Since(lastStaleTime) > isolationTimeout
+			return r.isCaughtUp() && current.mark == r.getServingMark(current) || time.Since(lastStaleTime) > isolationTimeout
 		}
 		lastStaleTime = time.Now()
 		hasAppliedKnownBatches := current.height >= max(r.Ledger().Height(), r.partyNode.Subscriber.ReceivedHeight())
@@ -110,7 +110,7 @@ func (r *replica) serveSQL(ctx context.Context) error {
 			PlannedStatements: plannedStatements, ActiveCommitCount: &r.activeCommitCount,
 			Admission: newAdmission(r, scheduler), Scheduler: scheduler,
 			Log:  engine.LogConfig{SlowStatementTime: time.Duration(config.SlowQueryMilliseconds) * time.Millisecond, LogsAccess: config.AccessLog},
-			Node: r, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
+			Node: r, IsReadOnly: config.IsReadOnly, AdminUser: config.AdminUser, AdminPassword: password, PartySecret: r.runtime.PartySecret,
 			SpillDisk:        &spill.Disk{Directory: r.runtime.Config.DataDirectory, Space: r.runtime.Disk},
 			QueryMemoryLimit: int64(config.QueryMemoryMiB) << 20, MemoryPoolBytes: memorybudget.Detect().ChooseSQLPoolBytes(r.runtime.Config.Storage.CacheMiB),
 		},

@@ -83,6 +83,8 @@ type Config struct {
 	AdminUser, AdminPassword string
 	// PartySecret encrypts the party's other accounts. It is equal on all its nodes.
 	PartySecret []byte
+	// IsReadOnly makes every transaction a read-only one.
+	IsReadOnly bool
 	// QueryMemoryLimit bounds the estimated memory of one statement, in bytes. 0 selects the default.
 	QueryMemoryLimit int64
 	// SpillDisk, unless nil, takes what the operators of a statement hold beyond half of its memory.
@@ -137,6 +139,7 @@ type Engine struct {
 	spillSize          int
 	minVersionScanRows uint64
 	exportHeight       proof.Height
+	isReadOnly         bool
 	disablesOptimizer  bool
 	plannedStatements  interface{ Inc() }
 	admission          Admission
@@ -155,7 +158,7 @@ func New(config Config, logger *slog.Logger) (*Engine, error) {
 		return nil, err
 	}
 	engine := &Engine{
-		node: config.Node, exportHeight: config.ExportHeight, logger: logger, accounts: accounts,
+		node: config.Node, exportHeight: config.ExportHeight, isReadOnly: config.IsReadOnly, logger: logger, accounts: accounts,
 		disablesOptimizer: config.DisablesOptimizer, plannedStatements: config.PlannedStatements, sessions: map[uint32]*Session{}, startTime: time.Now(),
 	}
 	engine.admission, engine.scheduler, engine.logConfig = config.Admission, config.Scheduler, config.Log

@@ -52,9 +52,14 @@ func (session *Session) selectPastState(value table.Value) error {
 	return nil
 }
 
+// ErrReadOnlyNode refuses a write while Config.IsReadOnly is set.
+var ErrReadOnlyNode = sqlerror.NewError(sqlerror.CodeWriteRefused, "This node runs with sql.read_only. Nothing was written; use another node of the party")
+
 // newReadOnlyError refuses a write in a read-only transaction.
 func (client *clientContext) newReadOnlyError() error {
-	if client.PastSnapshot == nil {
+	if client.engine.isReadOnly {
+		return ErrReadOnlyNode
+	} else if client.PastSnapshot == nil {
 		return txn.ErrReadOnly
 	}
 	return sqlerror.NewError(sqlerror.CodeReadOnlyTransaction, "Cannot write while %s is %d; set it to NULL first", variable.AsOf, client.PastSnapshot.Height())

@@ -85,7 +85,8 @@ func (control *transactionControl) isReadOnly() bool {
 	if control.transaction != nil {
 		return control.transaction.IsReadOnly()
 	}
-	return control.engine.exportHeight != 0 || control.settings.PastSnapshot != nil || control.accessMode == ast.TxReadOnly || control.accessMode == "" && control.settings.IsReadOnlyByDefault
+	return control.engine.exportHeight != 0 || control.engine.isReadOnly ||
+		control.settings.PastSnapshot != nil || control.accessMode == ast.TxReadOnly || control.accessMode == "" && control.settings.IsReadOnlyByDefault
 }
 
 // getAccessMode returns the mode of the open or next transaction.

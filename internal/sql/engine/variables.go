@@ -9,6 +9,8 @@ import (
 
 func (session *Session) getVariable(definition *variable.Definition, isGlobal bool) table.Value {
 	switch name := definition.Name; {
+	case name == variable.ReadOnly || name == variable.SuperReadOnly:
+		return table.NewBool(session.engine.isReadOnly)
 	case isGlobal:
 	case name == variable.AsOf:
 		return session.getPastHeight()

@@ -43,6 +43,8 @@ const (
 	SQLMode                = "sql_mode"
 	TimeZone               = "time_zone"
 	TransactionIsolation   = "transaction_isolation"
+	ReadOnly               = "read_only"
+	SuperReadOnly          = "super_read_only"
 	TransactionReadOnly    = "transaction_read_only"
 	UniqueChecks           = "unique_checks"
 	WaitTimeout            = "wait_timeout"
@@ -97,6 +99,6 @@ var definitions = map[access][]Definition{
 		newNumber("max_allowed_packet", MaxPacketSize), newNumber("net_buffer_length", 16<<10), newNumber("lower_case_table_names", 2),
 		newNumber("protocol_version", 10), newNumber("server_id", 0), newNumber(LastInsertID, 0), newNumber(Identity, 0), newNumber(WarningCount, 0),
 		newFlag("local_infile", true), newFlag("log_bin", false), newFlag("lower_case_file_system", false), newFlag("performance_schema", false),
-		newFlag("read_only", false), newFlag("super_read_only", false), newFlag("innodb_read_only", false),
+		newFlag(ReadOnly, false), newFlag(SuperReadOnly, false), newFlag("innodb_read_only", false),
 	},
 }

@@ -24,6 +24,8 @@ type NodeAddition struct {
 	Node NodeDescriptor
 	// PossessionProof accompanies Node.PublicKey from format version 4.
 	PossessionProof *proof.Signature
+	// IsReadOnly sets sql.read_only.
+	IsReadOnly bool
 	// OutputDirectory receives the node's files. It is optional if Node has a PublicKey.
 	OutputDirectory string
 	// AuthorityDirectory has ca.crt and ca.key. It is used if the running node has TLS.
@@ -35,6 +37,9 @@ type NodeAddition struct {
 func (admin PartyAdmin) AddNode(ctx context.Context, addition NodeAddition) (proof.Height, error) {
 	if _, err := parsePort(addition.Node.Address); err != nil {
 		return 0, err
+	}
+	if addition.IsReadOnly && (addition.Node.Role != proof.RoleReplica || addition.OutputDirectory == "") {
+		return 0, errors.New("--read-only needs --role replica and --output")
 	}
 	var config nodeconfig.Config
 	if addition.OutputDirectory != "" {
@@ -147,7 +152,7 @@ func (admin PartyAdmin) planAddedConfig(addition *NodeAddition) (nodeconfig.Conf
 	if addition.Node.Role == proof.RoleReplica {
 		planned := config.SQL
 		config.SQL = running.SQL
-		config.SQL.Listen, config.SQL.AdminPasswordFile = planned.Listen, planned.AdminPasswordFile
+		config.SQL.Listen, config.SQL.AdminPasswordFile, config.SQL.IsReadOnly = planned.Listen, planned.AdminPasswordFile, addition.IsReadOnly
 		if running.SQL.ClientCAFile != "" {
 			config.SQL.ClientCAFile = "client-ca.crt"
 		}

@@ -19,12 +19,16 @@
 // For case 5, a node whose siblings are all attached must also have applied the height that any one of
 // them reported within ReportLifetime before the read. So one paused node delays neither reads nor,
 // by more than ReportLifetime, commits.
+//
+// A read-only node reads as a marked one from its start, and only then marks itself as read-only. The others treat
+// it as a node that has been removed, so case 5 holds among the rest.
 package sibling
 
 import (
 	"time"
 
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/format"
 )
 
 const (
@@ -49,7 +53,17 @@ const (
 	Detached
 	// Stopped is written by a node that will serve no read before it has applied this mark.
 	Stopped
+	// ReadOnly is written by a node that will not read as an attached one before it has applied this mark.
+	ReadOnly
 )
+
+// SelectReadOnlyMark returns the mark that a read-only node keeps.
+func SelectReadOnlyMark(rules format.Rules) Mark {
+	if rules.SiblingsOmitReadOnlyNodes() {
+		return ReadOnly
+	}
+	return Detached
+}
 
 // GetRequiredConfirmation returns the instant up to which a node with mark must have applied all
 // checkpointed batches before it serves an unlabeled read that began at readStart.

@@ -27,6 +27,8 @@ const (
 type Config struct {
 	Self     proof.Node
 	Endpoint *transport.Endpoint
+	// IsReadOnly keeps the node off the commit path. The caller must never read as an attached node.
+	IsReadOnly bool
 	// WriteMark commits a mark through the ledger. The Group retries after an error.
 	WriteMark func(ctx context.Context, node proof.NodeID, mark Mark) error
 	// IsCaughtUp reports whether this node could serve reads without waiting if it were attached.
@@ -66,6 +68,7 @@ type Group struct {
 	links         map[proof.NodeID]*link
 	// attachmentHeight is that of the batch that last changed this node's mark to Attached.
 	attachmentHeight proof.Height
+	readOnlyMark     Mark
 }
 
 // NewGroup returns a Group without siblings. Call SetMembers before the first Hold.
@@ -93,12 +96,15 @@ func (group *Group) SetMembers(replicas []proof.Node, marks map[proof.NodeID]Mar
 		group.attachmentHeight = group.appliedHeight + 1
 	}
 	group.gate.self.setMark(marks[group.config.Self.ID], now)
+	group.readOnlyMark = SelectReadOnlyMark(rules)
+	replicas = slices.DeleteFunc(slices.Clone(replicas), func(replica proof.Node) bool { return marks[replica.ID] == ReadOnly })
 	for id, existing := range group.links {
 		if !slices.Contains(replicas, existing.peer) {
 			// A removed node gets no more heartbeats, so it serves no unlabeled read after MaxCommitDelay.
 			group.gate.setMark(id, Detached, now)
 			delete(group.links, id)
 			group.gate.reportingSince = time.Time{}
+			group.reports.Store(new(reportList))
 			if existing.stop != nil {
 				existing.stop()
 			}
@@ -197,7 +203,9 @@ func (group *Group) WaitForRelease(ctx context.Context, height proof.Height) err
 func (group *Group) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	workers.Go(func() { group.watchSlowness(ctx) })
+	if !group.config.IsReadOnly {
+		workers.Go(func() { group.watchSlowness(ctx) })
+	}
 	lastWriteTimes := map[proof.NodeID]time.Time{}
 	writeMark := func(node proof.NodeID, mark Mark, minimumInterval time.Duration) {
 		if time.Since(lastWriteTimes[node]) >= minimumInterval {
@@ -211,21 +219,13 @@ func (group *Group) Run(ctx context.Context) error {
 		isCaughtUp := group.config.IsCaughtUp()
 		group.mutex.Lock()
 		group.startLinks(ctx, &workers)
-		for _, node := range group.gate.listLateSiblings(time.Now()) {
-			writeMark(node, Detached, MaxCommitDelay)
-		}
 		maps.DeleteFunc(group.gate.siblings, func(id proof.NodeID, sibling *progress) bool {
 			return group.links[id] == nil && sibling.isExempt(time.Now())
 		})
 		group.releaseDue()
-		needsDetachment := group.GetWithdrawal() >= LeftCommitPath
-		if group.gate.self.mark == Attached && needsDetachment {
-			writeMark(group.config.Self.ID, Detached, attachInterval)
-		} else if group.gate.self.mark != Attached && isCaughtUp && !needsDetachment {
-			writeMark(group.config.Self.ID, Attached, group.getAttachInterval())
-		}
+		isMarkPending := group.writeDueMarks(isCaughtUp, writeMark)
 		var tick <-chan time.Time
-		if len(group.gate.held) > 0 || group.gate.self.mark != Attached || needsDetachment {
+		if len(group.gate.held) > 0 || isMarkPending {
 			tick, changed = time.After(pollInterval), nil
 		}
 		group.mutex.Unlock()
@@ -237,6 +237,27 @@ func (group *Group) Run(ctx context.Context) error {
 		case <-group.skipTimer.C:
 		}
 	}
+}
+
+// writeDueMarks reports whether this node's own mark may need a write without any further event. It requires the mutex.
+func (group *Group) writeDueMarks(isCaughtUp bool, writeMark func(proof.NodeID, Mark, time.Duration)) (isMarkPending bool) {
+	self, ownMark := group.config.Self.ID, group.gate.self.mark
+	if group.config.IsReadOnly { // It marks no sibling, because none acknowledges its commits.
+		if ownMark != group.readOnlyMark && isCaughtUp {
+			writeMark(self, group.readOnlyMark, attachInterval)
+		}
+		return ownMark != group.readOnlyMark
+	}
+	for _, node := range group.gate.listLateSiblings(time.Now()) {
+		writeMark(node, Detached, MaxCommitDelay)
+	}
+	needsDetachment := group.GetWithdrawal() >= LeftCommitPath
+	if ownMark == Attached && needsDetachment {
+		writeMark(self, Detached, attachInterval)
+	} else if ownMark != Attached && isCaughtUp && !needsDetachment {
+		writeMark(self, Attached, group.getAttachInterval())
+	}
+	return ownMark != Attached || needsDetachment
 }
 
 func (group *Group) getAttachInterval() time.Duration {

@@ -39,3 +39,41 @@ func TestAttachmentsAloneDetachNoUnreachableSibling(t *testing.T) {
 	require.Empty(t, applyBatch(Detached, Attached, 0))
 	require.NotEmpty(t, applyBatch(Attached, Attached, 2), "after an attachment together with a client's commit")
 }
+
+func TestReadOnlySiblingDelaysNoCommitAndKeepsTheReports(t *testing.T) {
+	nodes := []proof.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}
+	group, marks := newUnconnectedGroup(Config{Self: nodes[0]}), map[proof.NodeID]Mark{4: ReadOnly}
+	group.SetMembers(nodes, marks, format.NewRules(4))
+	group.gate.acknowledge(2, 1)
+	require.True(t, group.gate.canSkipSibling(1, time.Now().Add(2*MaxCommitDelay)))
+	group.gate.acknowledge(3, 1)
+	isReleased := false
+	group.Hold(1, 1, func() { isReleased = true })
+	require.True(t, isReleased)
+	require.True(t, NeedsReports([]Mark{Attached, Attached, ReadOnly}))
+	require.False(t, NeedsReports([]Mark{Attached, ReadOnly}))
+
+	// With two writers left, neither may skip the other, and the reports of the third are void.
+	formerLink, now := group.links[3], time.Now()
+	group.addReport(formerLink, report{0, now, now})
+	require.True(t, group.HasReport(0, now, now))
+	marks[3] = ReadOnly
+	group.SetMembers(nodes, marks, format.NewRules(4))
+	group.addReport(formerLink, report{0, now, now})
+	require.False(t, group.HasReport(0, now, now))
+	require.False(t, group.gate.canSkipSibling(1, now.Add(2*MaxCommitDelay)))
+}
+
+func TestReadOnlyNodeWritesOnlyItsOwnMark(t *testing.T) {
+	nodes := []proof.Node{{ID: 1}, {ID: 2}}
+	for version, expected := range map[uint32]Mark{3: Detached, 4: ReadOnly} {
+		group, marks := newUnconnectedGroup(Config{Self: nodes[0], IsReadOnly: true}), map[proof.NodeID]Mark{}
+		writeMark := func(node proof.NodeID, mark Mark, _ time.Duration) { marks[node] = mark }
+		group.SetMembers(nodes, marks, format.NewRules(version))
+		group.gate.holdBatch(1, time.Now().Add(-time.Minute), func() {})
+		require.True(t, group.writeDueMarks(true, writeMark))
+		group.SetMembers(nodes, marks, format.NewRules(version))
+		require.False(t, group.writeDueMarks(true, writeMark))
+		require.Equal(t, map[proof.NodeID]Mark{1: expected}, marks)
+	}
+}

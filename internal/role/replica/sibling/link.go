@@ -88,7 +88,7 @@ func (group *Group) runLink(ctx context.Context, conn *transport.Conn, sibling *
 			requestTime := <-requestTimes
 			switch kind {
 			case frameReport:
-				group.addReport(report{height, requestTime, time.Now()})
+				group.addReport(sibling, report{height, requestTime, time.Now()})
 			case frameReadHeight:
 				group.addReadHeight(readHeight{height, requestTime})
 			}

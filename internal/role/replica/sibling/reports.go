@@ -38,6 +38,7 @@ func (reports reportList) allowsRead(appliedHeight proof.Height, confirmedTime, 
 
 // NeedsReports reports whether a node's reads depend on HasReport, given the marks of its siblings.
 func NeedsReports(siblingMarks []Mark) bool {
+	siblingMarks = slices.DeleteFunc(slices.Clone(siblingMarks), func(mark Mark) bool { return mark == ReadOnly })
 	return len(siblingMarks) >= 2 && slices.Max(siblingMarks) == Attached
 }
 
@@ -61,9 +62,12 @@ func (group *Group) HasReport(appliedHeight proof.Height, confirmedTime, readSta
 // ReportAdded returns a channel that is closed when a result of HasReport or HasReadHeight may have changed.
 func (group *Group) ReportAdded() <-chan struct{} { return group.reportAdded.Changed() }
 
-func (group *Group) addReport(added report) {
+// addReport ignores a sender that is no longer among the nodes of case 5.
+func (group *Group) addReport(sender *link, added report) {
 	group.mutex.Lock()
-	group.reports.Store(new(group.reports.Load().withReport(added, group.appliedHeight)))
+	if group.links[sender.peer.ID] == sender {
+		group.reports.Store(new(group.reports.Load().withReport(added, group.appliedHeight)))
+	}
 	group.mutex.Unlock()
 	group.reportAdded.Broadcast()
 }
