@@ -111,6 +111,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [named-locks](named-locks.md) | `GET_LOCK` across the nodes of a party |
 | | [temporary-tables](temporary-tables.md) | Private rows in the ordinary operators, and what a transaction that reads them publishes |
 | | [reporting-tools](reporting-tools.md) | Past states for whole connections, ODBC, the feed's snapshot, and logs without values |
+| | [roles-and-read-only-nodes](roles-and-read-only-nodes.md) | Roles, client certificates and a node for reports, beside an earlier release |
 | | [spilling](spilling.md) | Sorts, groupings and joins on disk, in their original order |
 | | [scans](scans.md) | Aggregates, sorting, prefetching, parallel scans and large updates |
 | | [client](client.md) | The Go package, and what real drivers found |
