@@ -37,6 +37,15 @@ One party with a replica node and a verifier, `max_local_mib = 1024`, a `file://
 The two inventories took 84 MB, nearly all of it unsealed results. A synthetic bitmap of 2.1 billion bits took 2.7 s of CPU time to import, and 1.7 s to read for a plan.
 The rest of a join follows the heights since the boundary, not the rows: the unsealed batches, the import of up to three bases, and the key index.
 
+### An admission at 434 million rows
+
+On separate VMs with `max_local_mib` near 18,000, the new verifier had verified the inventory 4.3 s after its start, and had the state at the boundary after 21 s. The run showed two defects that 8 million rows had not:
+
+| Defect | Change |
+|---|---|
+| The source sealed batches only at its limit, so over 6 GB were unsealed. The verifier copied them at 20 to 55 MB/s for over 4 minutes, and logged nothing | A verifier seals all but the last 512 MiB. The joining one logs its progress |
+| The indexes of all rows just fitted the limit, so the new party's replica nodes built them from another party's plan instead of waiting for their verifier | They wait above 4 million rows |
+
 ## One interface for records
 
 `state.Peer` had a method per request, with three implementations and a dispatcher, and the reads during an outage and the repair of base runs had their own requests and loops over peers. It now has one method, with typed refusals. The lines did not fall: the refusals and the rebuild that they allow took what the merge saved.

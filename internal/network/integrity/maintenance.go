@@ -38,6 +38,9 @@ const (
 	scrubCursorFileName     = "ledger-scrub"
 	scrubCursorSaveInterval = time.Minute
 	repairRetryDelay        = time.Second
+
+	// maxUnsealedBytes bounds the batches that a verifier copies when it joins from this verifier's inventory.
+	maxUnsealedBytes = 512 << 20
 )
 
 var scrubCursorFormat = durable.Format{Name: "vinterdb ledger scrub cursor", Version: 1}
@@ -76,6 +79,12 @@ func sealPeriodically(ctx context.Context, runtime *node.Runtime, store *ledger.
 			return err
 		}
 		err := store.SealBefore(ctx, proof.NewTimestamp(runtime.Now().Add(-age)), getMaxHeight())
+		if err == nil && runtime.Self.Role == proof.RoleVerifier && runtime.Config.Storage.MaxLocalMiB > 0 && runtime.Archive.IsRemote() {
+			var height proof.Height
+			if height, err = store.FindHeightBeforeTail(maxUnsealedBytes); err == nil && height > store.PackedHeight() {
+				err = store.SealBefore(ctx, math.MaxInt64, min(height, getMaxHeight()))
+			}
+		}
 		if excessHeight := runtime.GetExcessHeight(); err == nil && excessHeight > 0 {
 			err = store.SealBefore(ctx, math.MaxInt64, excessHeight) // getMaxHeight may advance only once the node has space again.
 		}

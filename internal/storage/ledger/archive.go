@@ -75,6 +75,24 @@ func (store *Store) SealBefore(ctx context.Context, cutoff proof.Timestamp, maxH
 	return store.packBelow(ctx, height)
 }
 
+// FindHeightBeforeTail returns the last height in the segments before those that hold about the last tailBytes, or PackedHeight if that is higher.
+// A repaired batch can lower the result.
+func (store *Store) FindHeightBeforeTail(tailBytes int64) (proof.Height, error) {
+	point, err := store.readSyncPoint()
+	firstSegment := int64(point.scanStart.segment()) - tailBytes/store.options.SegmentBytes
+	lower, upper := max(store.PrunedHeight(), store.PackedHeight()), point.height
+	for lower < upper && err == nil {
+		var entry indexEntry
+		middle := upper - (upper-lower)/2
+		if entry, err = store.readIndexEntry(middle); int64(entry.start.segment()) < firstSegment {
+			lower = middle
+		} else {
+			upper = middle - 1
+		}
+	}
+	return lower, err
+}
+
 // IsSealed reports whether reading the batch at height can wait for the archive.
 func (store *Store) IsSealed(height proof.Height) bool {
 	if entry, _ := store.cache.findEntry(height); entry.batch != nil || checkHeight(height, store.Height()) != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -50,6 +51,27 @@ func (complete *completeLedger) requireAllBatches(store *ledger.Store) {
 		_, err := store.VerifyBatch(height+1, store.Checkpoint())
 		require.NoError(complete.t, err)
 	}
+}
+
+func TestSealingBeforeTheTailKeepsItsSegmentsLocal(t *testing.T) {
+	const tailSegmentCount = 3
+	complete, disk := newCompleteLedger(t, 2000), vfs.NewMem()
+	store := complete.openSealing(disk)
+	complete.copyBatches(store.Store, 2000)
+	require.NoError(t, store.Close())
+	store = complete.openSealing(disk)
+	height, err := store.FindHeightBeforeTail(1 << 30)
+	require.NoError(t, err)
+	require.Zero(t, height)
+
+	height, err = store.FindHeightBeforeTail(tailSegmentCount * 16 << 10)
+	require.NoError(t, err)
+	store.sealBelow(height)
+	names, err := disk.List("/ledger")
+	require.NoError(t, err)
+	localNames := slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".segment") })
+	require.Len(t, localNames, tailSegmentCount+2, "the tail, the open segment and the segment of height=%d", height)
+	complete.requireAllBatches(store.Store)
 }
 
 func TestSealedBatchesLeaveFewBytesOnTheLocalDisk(t *testing.T) {
