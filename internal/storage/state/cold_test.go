@@ -419,19 +419,21 @@ func TestJoinFromABaseBuildsNoIndex(t *testing.T) {
 		model.ApplyBatches(verifier.Store, 2*windowLength)
 		verifier.evictAll()
 	}
-	join := func(edit func([]byte) []byte) (*state.Store, error) {
+	join := func(nearPeerCount int, edit func([]byte) []byte) (*state.Store, error) {
 		root, err := verifier.ResultRootAt(verifier.Height())
 		require.NoError(t, err)
 		options := shared.addArchive(statetest.NewPrunedOptions(vfs.NewMem(), func(request []byte) ([]byte, error) { return verifier.ServeHistory(request) }))
 		options.BaseRunRole, options.MaxLocalBytes = state.AdoptsBaseRuns, 8<<10 // The indexes would exceed it.
 		peers := []state.Peer{statetest.Peer{Store: verifier.Store, Edit: edit}}
-		return state.Join(t.Context(), options, state.JoinOptions{RootHeight: verifier.Height(), ResultRoot: root, Peers: peers, NearPeerCount: 1})
+		return state.Join(t.Context(), options, state.JoinOptions{RootHeight: verifier.Height(), ResultRoot: root, Peers: peers, NearPeerCount: nearPeerCount})
 	}
 	advance(3100)
-	_, err := join(func(response []byte) []byte { return response[:len(response)-1] })
+	_, err := join(0, nil)
+	require.ErrorContains(t, err, "exceeds max_row_count", "another party must refuse the plan before it sends a table")
+	_, err = join(1, func(response []byte) []byte { return response[:len(response)-1] })
 	require.Error(t, err)
 
-	joined, err := join(nil)
+	joined, err := join(1, nil)
 	require.NoError(t, err)
 	defer joined.Close()
 	require.Equal(t, verifier.BaseRuns().ListActive(), joined.BaseRuns().ListActive())
