@@ -39,12 +39,13 @@ The rest of a join follows the heights since the boundary, not the rows: the uns
 
 ### An admission at 434 million rows
 
-On separate VMs with `max_local_mib` near 18,000, the new verifier had verified the inventory 4.3 s after its start, and had the state at the boundary after 21 s. The run showed two defects that 8 million rows had not:
+On separate VMs with `max_local_mib` near 18,000, the new verifier had verified the inventory 4.3 s after its start, had the state at the boundary after 21 s, and had joined after 294 s. The run showed three defects that 8 million rows had not:
 
 | Defect | Change |
 |---|---|
 | The source sealed batches only at its limit, so over 6 GB were unsealed. The verifier copied them at 20 to 55 MB/s for over 4 minutes, and logged nothing | A verifier seals all but the last 512 MiB. The joining one logs its progress |
 | The indexes of all rows just fitted the limit, so the new party's replica nodes built them from another party's plan instead of waiting for their verifier | They wait above 4 million rows |
+| Importing 55,000 heights with updates of evicted rows took a replica node minutes at 0.2 cores, because it read the archive for one height at a time | The importer reads the replaced versions of 256 KiB of heights ahead, 256 at a time |
 
 ## One interface for records
 

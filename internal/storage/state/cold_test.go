@@ -31,6 +31,8 @@ type bucket struct {
 	// failsReads makes every read of an object fail, and readCount counts them.
 	failsReads atomic.Bool
 	readCount  atomic.Int64
+	// readLatency, in nanoseconds, delays each of those reads. overlappedReadCount counts the ones that began during another's delay.
+	readLatency, delayedReadCount, overlappedReadCount atomic.Int64
 }
 
 func newBucket(t *testing.T) *bucket {
@@ -92,6 +94,13 @@ func (shared *bucket) addArchive(options state.Options) state.Options {
 	options.Archive, err = archive.New(archive.Options{Directory: "/local", URL: "file://" + bucketDirectory, FS: errorfs.Wrap(mountedBucket{options.FS, shared.FS}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind != errorfs.OpFileReadAt || !strings.HasSuffix(operation.Path, ".frames") {
 			return nil
+		}
+		if latency := shared.readLatency.Load(); latency > 0 {
+			if shared.delayedReadCount.Add(1) > 1 {
+				shared.overlappedReadCount.Add(1)
+			}
+			time.Sleep(time.Duration(latency))
+			shared.delayedReadCount.Add(-1)
 		}
 		if shared.readCount.Add(1); shared.failsReads.Load() {
 			return errorfs.ErrInjected
@@ -479,6 +488,32 @@ func TestChangesReadTheirColdPredecessorsAhead(t *testing.T) {
 		shared.failsReads.Store(true)
 	}
 	require.Equal(t, updateCount, changeCount)
+}
+
+func TestImportReadsColdPredecessorsConcurrently(t *testing.T) {
+	t.Parallel()
+	const updateCount = 100
+	shared, source := newBucket(t), statetest.Open(t, vfs.NewMem())
+	store := shared.openSealedStore(vfs.NewMem())
+	schema := createTable(t, source)
+	createTable(t, store.Store)
+	commitBeforeWindow(t, []*state.Store{source, store.Store}, schema, listInserts(schema, 20_000))
+	store.evictAll()
+	for ordinal := range updateCount { // The order hides the frames from the detection of sequential readers.
+		commitWrites(t, source, schema, statetest.NewWrite(schema, ordinal*37%updateCount*150, 1, nil))
+	}
+
+	shared.readLatency.Store(int64(20 * time.Millisecond))
+	importer := store.NewImporter()
+	for height := store.Height() + 1; height <= source.Height(); height++ {
+		exported, err := source.ExportHeight(nil, height)
+		require.NoError(t, err)
+		leaf, err := source.ReadResultLeaf(height)
+		require.NoError(t, errors.Join(err, importer.AddHeight(exported, leaf.Hash())))
+	}
+	require.NoError(t, importer.Finish())
+	require.Equal(t, source.Height(), store.Height())
+	require.Greater(t, shared.overlappedReadCount.Load(), int64(updateCount/2))
 }
 
 func TestTableWithFewLargeVersionsIsEvicted(t *testing.T) {

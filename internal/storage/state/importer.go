@@ -2,10 +2,12 @@ package state
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/vinterhall/vinterdb/internal/storage/state/recordlog"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/merkle"
@@ -14,6 +16,9 @@ import (
 
 // importGroupBytes is the size from which authenticated heights are worth a goroutine.
 const importGroupBytes = 256 << 10
+
+// maxImportPrefetchCount keeps the frames of two groups within the archive's cache.
+const maxImportPrefetchCount = 4096
 
 // Importer applies untrusted results of ExportHeight without replaying their batches. Its caller's goroutine
 // authenticates heights while another applies the earlier ones. Nothing else may write to the store until Finish.
@@ -78,7 +83,43 @@ func (importer *Importer) Finish() error {
 	return importer.applying.Wait()
 }
 
+// prefetchPredecessors caches the evicted versions that the group replaces. A single height has too few to hide the archive's latency.
+// It leaves errors for the Writer to find.
+func (importer *Importer) prefetchPredecessors() {
+	type versionLocation struct {
+		table *tableStore
+		index uint64
+	}
+	var evicted []versionLocation
+	snapshot := importer.store.Snapshot()
+	for _, imported := range importer.group {
+		for _, changed := range imported.tables {
+			target := snapshot.getCounts(changed.summary.Table).table
+			if target == nil || target.isDiscarded() {
+				continue
+			}
+			coldEnd := target.getColdEnd()
+			for index := range changed.versions {
+				if version := &changed.versions[index]; version.HasPrevious && uint64(version.Previous) < coldEnd && len(evicted) < maxImportPrefetchCount {
+					evicted = append(evicted, versionLocation{target, uint64(version.Previous)})
+				}
+			}
+		}
+	}
+	_ = runTasks(len(evicted), maxPrefetchReads, false, func(ordinal int) error {
+		reader := evicted[ordinal].table.newVersionReader()
+		reader.cursor.Limits = recordlog.Limits{MaxLength: maxSpeculativeLength}
+		if err := reader.readVersion(evicted[ordinal].index); !errors.Is(err, recordlog.ErrRecordTooLong) {
+			return err
+		}
+		return nil
+	})
+}
+
 func (importer *Importer) startGroup() error {
+	if len(importer.group) > 1 {
+		importer.prefetchPredecessors() // This overlaps the previous group.
+	}
 	if err := importer.applying.Wait(); err != nil {
 		return err
 	}
