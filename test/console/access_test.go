@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
@@ -90,6 +91,48 @@ func TestAPIEnforcesScopesTableLimitsAndExpiry(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestLinksRevealNothingOfOtherTables(t *testing.T) {
+	network := startNetwork(t)
+	const columns = " (id VARCHAR(20) PRIMARY KEY, price INT, %s TEXT)"
+	inserted := network.executeSQL("party1", fmt.Sprintf("CREATE TABLE offers"+columns, "note"), fmt.Sprintf("CREATE TABLE payroll"+columns, "secret_note"),
+		"BEGIN", "INSERT INTO offers VALUES ('a', 1, ''), ('b', 2, '')", insertNumbers("payroll", "CONCAT('secret', n), n, 'secret'", 60), "COMMIT")
+	moved := network.executeSQL("party1", "BEGIN", "DELETE FROM offers WHERE id = 'a'", "INSERT INTO payroll VALUES ('secret0', 1, '')", "COMMIT")
+	conn := network.Dial("party2-replica1", sqlclient.Options{})
+	for _, statement := range []string{"BEGIN", "SELECT price FROM payroll WHERE id = 'secret1'", "UPDATE payroll SET price = 7 WHERE id = 'secret1'"} {
+		_, err := conn.Exec(statement)
+		require.NoError(t, err)
+	}
+	winner := network.executeSQL("party1", "BEGIN", "UPDATE offers SET price = 8", "UPDATE payroll SET price = 8 WHERE id = 'secret1'", "COMMIT")
+	_, err := conn.Exec("COMMIT")
+	require.EqualValues(t, 1213, sqlclient.GetErrorNumber(err))
+	network.waitForLastReceipt(conn)
+	renamed := network.executeSQL("party1", "RENAME TABLE offers TO hidden", "UPDATE hidden SET id = 'secret_b'", "UPDATE hidden SET id = 'b'",
+		"ALTER TABLE hidden RENAME COLUMN note TO secret_remark", "ALTER TABLE hidden RENAME COLUMN secret_remark TO note", "RENAME TABLE hidden TO offers, payroll TO secret_payroll")
+	limited, unlimited := network.issueToken("limited", time.Hour, httpapi.ScopeAudit, "trade.offers"), network.GetNode(verifierName).Token
+	findKey := func(table, id string) string {
+		return findMember(t, network.requireStatus(http.StatusOK, unlimited, fmt.Sprintf("rows?table=%s&height=%d&from=%s&to=%[3]s", table, inserted.Height, id)), "key")
+	}
+	for path, hiddenText := range map[string]string{
+		fmt.Sprint("transaction?whole=1&position=", inserted.Position):  "secret",
+		fmt.Sprint("transaction?offset=1&position=", inserted.Position): `"has_more_changes":true`,
+		fmt.Sprint("transaction?position=", moved.Position):             "secret",
+		fmt.Sprint("transaction?position=", winner.Position):            "losers",
+		fmt.Sprint("transaction?position=", renamed.Position):           "secret",
+		"tables?table=trade.offers&sort=note":                           "secret",
+	} {
+		require.Contains(t, network.requireStatus(http.StatusOK, unlimited, path), hiddenText, path)
+		actual := network.requireStatus(http.StatusOK, limited, path)
+		require.NotContains(t, actual, hiddenText, path)
+		require.NotContains(t, actual, "secret", path)
+	}
+	for _, id := range []string{"a", "b"} {
+		require.NotRegexp(t, "other_key|secret", network.requireStatus(http.StatusOK, limited, "timeline?table=trade.offers&key="+findKey("trade.offers", id)))
+	}
+	require.NotContains(t, network.requireStatus(http.StatusOK, limited, "rows?table=trade.offers&from=secret_b&to=secret_b"), "absent_key")
+	network.requireStatus(http.StatusForbidden, limited, fmt.Sprint("transaction?offset=50&position=", inserted.Position))
+	network.requireStatus(http.StatusForbidden, limited, "row?table=trade.secret_payroll&key="+findKey("trade.payroll", "secret1"))
 }
 
 func TestLoginFollowsTokenUntilRevocation(t *testing.T) {
