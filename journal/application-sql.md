@@ -132,7 +132,19 @@ Cells are medians of four turns of 1 s, on a busy Xeon VM. Each block of rows is
 | 18 connections | 1,053; 3,182 | 1,074; 3,228 | 1,154; 3,101 | 1,145; 3,109 |
 
 Turns of one variant differed by up to 50%, so these do not rank the variants. The exception is a precaution: a parked commit has just woken the submitter, which another thread would have to steal, and that takes long on a host with steal time.
-With 300 tx/s of its own clients beside many-origin replay, a node used 1.5% less CPU time than its sibling without the change, in two runs with swapped builds. A saturated node has no idle processor, and is unchanged.
+With 300 tx/s of its own clients beside many-origin replay, a node used 1.5% less CPU time than its sibling without the change, in two runs with swapped builds. A saturated node has no idle processor, so its workers do not block. No run on the full topology has isolated the change.
+
+Whole runs of 3 s then alternated between the two builds. **The gain is 7% with four connections per node on a quiet machine, and none with more.** At 48 connections the change may cost 2%.
+
+| tx/s | Connections | Before | After |
+|---|--:|--:|--:|
+| `tpcc`, 16 quiet EPYC cores | 12 | 1,078; 1,144; 1,132 | 1,209; 1,159; 1,251 |
+| | 36 | 2,169; 2,244; 2,361 | 2,243; 2,324; 2,357 |
+| `oltp_read_write`, the same | 12 | 1,193; 1,161; 1,201 | 1,329; 1,235; 1,280 |
+| | 24 | 1,881; 1,876; 1,986 | 1,959; 1,947; 1,907 |
+| | 48 | 2,244; 2,253; 2,337 | 2,232; 2,221; 2,197 |
+| `oltp_read_write`, 8 busy Xeon cores | 6 | 753; 1,023; 954 | 1,021; 797; 789 |
+| | 24 | 1,559; 1,698; 1,652 | 1,562; 1,541; 1,252 |
 
 The commit is what remains. A trace of system calls shows no step of a lone commit's 1,550 µs above 200, except the sync with 380, and [none can be removed for much](process-budget.md#bounds).
 A hot row's lock passes on once per commit, at the rate of serial commits: 464 per second with 12 connections on three nodes, against 445.
