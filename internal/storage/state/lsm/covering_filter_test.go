@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/pacing"
@@ -12,21 +13,21 @@ import (
 	"github.com/vinterhall/vinterdb/proof/keyrun"
 )
 
-func TestCoveringFilterHidesNoKeyThatMovesToABaseRun(t *testing.T) {
-	const keyCount, baseCount = 20_000, 8
+// openWithBaseRuns returns an empty DB, and a function that replaces the local runs of a base of filteredSpace with a base run.
+func openWithBaseRuns(t *testing.T) (_ *DB, moveToBaseRun func(base uint64)) {
 	disk := vfs.NewMem()
 	objects, err := archive.New(archive.Options{FS: disk, Directory: "archive"})
 	require.NoError(t, err)
-	defer objects.Close()
+	t.Cleanup(objects.Close)
 	storage, options := baserun.NewStorage(baserun.Options{FS: disk, Directory: "runs", Archive: objects}), buildOptions(disk, "index")
-	defer storage.Close()
+	t.Cleanup(func() { storage.Close() })
 	options.FilterBytes, options.MovesToBase, options.SeparatesBases = testFilterBytes, func(Space) bool { return true }, true
 	db, err := Open(options)
 	require.NoError(t, err)
-	defer db.Close()
+	t.Cleanup(func() { db.Close() })
 
 	var runs []*baserun.Run
-	moveToBaseRun := func(base uint64) {
+	return db, func(base uint64) {
 		content, err := db.OpenBase(base)
 		require.NoError(t, err)
 		defer content.Close()
@@ -40,6 +41,30 @@ func TestCoveringFilterHidesNoKeyThatMovesToABaseRun(t *testing.T) {
 		db.SetBase(t.Context(), indexes)
 		require.NoError(t, db.DropBases(base+1))
 	}
+}
+
+func TestLocalFilterHidesNoRemovalOfAKeyInABaseRun(t *testing.T) {
+	db, moveToBaseRun := openWithBaseRuns(t)
+	commitKeys(t, db, 1, 3)
+	db.SetCurrentBase(1)
+	commitKeys(t, db, 2, 3)
+	moveToBaseRun(0)
+	removeKey := func(height, number uint64) {
+		require.NoError(t, db.Commit(height, func(writer *Writer) { writer.Delete(filteredSpace, encodeKey(number*keyStride+1)) }))
+	}
+	removeKey(3, 0)
+	require.NoError(t, db.buildFilter(filteredSpace, db.getFilterState(filteredSpace), 0))
+	removeKey(4, 1)
+	for number, expected := range []bool{false, false, true} {
+		_, actual, err := db.GetVersion(filteredSpace, encodeKey(uint64(number)*keyStride+1))
+		require.NoError(t, err)
+		assert.Equal(t, expected, actual, "number=%d", number)
+	}
+}
+
+func TestCoveringFilterHidesNoKeyThatMovesToABaseRun(t *testing.T) {
+	const keyCount, baseCount = 20_000, 8
+	db, moveToBaseRun := openWithBaseRuns(t)
 	state, wordCounts := db.getFilterState(filteredSpace), map[int]bool{}
 	for base := range uint64(baseCount) {
 		db.SetCurrentBase(base)

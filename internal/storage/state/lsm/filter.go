@@ -17,7 +17,7 @@ const (
 	lookupsPerFalsePositive = 32
 )
 
-// keyFilter is a Bloom filter over all keys of one space. The bits of a key lie in one word, so a
+// keyFilter is a Bloom filter over the keys of one space, and can omit removed ones. The bits of a key lie in one word, so a
 // lookup costs one cache miss however large the space is, where a seek reads blocks of every run.
 type keyFilter struct {
 	words []atomic.Uint64

@@ -125,21 +125,32 @@ func (db *DB) PrefetchFilter(space Space, key []byte) {
 
 // Get returns the version and a copy of the value of key, from the local runs.
 func (db *DB) Get(space Space, key []byte) (version uint64, value []byte, found bool, _ error) {
+	if db.lacksLocalKey(space, key) {
+		return 0, nil, false, nil
+	}
 	entry, hasEntry, err := db.getLocalEntry(space, key)
 	return entry.Version, entry.Value, hasEntry && !entry.IsRemoved, err
 }
 
 // GetVersion returns the version of key.
 func (db *DB) GetVersion(space Space, key []byte) (version uint64, found bool, _ error) {
-	if entry, hasEntry, err := db.getLocalEntry(space, key); hasEntry || err != nil {
+	if db.lacksLocalKey(space, key) && db.getBaseSpace(space).isKnownAbsent(key, 0) {
+		return 0, false, nil
+	} else if entry, hasEntry, err := db.getLocalEntry(space, key); hasEntry || err != nil {
 		return entry.Version, hasEntry && !entry.IsRemoved, err
 	}
 	return db.getFromBase(space, key)
 }
 
+// lacksLocalKey consults the local filter, which omits removed keys. So the local runs can still have a marker that hides key in a base run.
+func (db *DB) lacksLocalKey(space Space, key []byte) bool {
+	content := db.getSpace(space)
+	return content == nil || content.filter.excludesKey(key, 0)
+}
+
 // getLocalEntry returns an entry without its key.
 func (db *DB) getLocalEntry(space Space, key []byte) (_ sortedrun.Entry, hasEntry bool, _ error) {
-	if content := db.getSpace(space); content == nil || content.filter.excludesKey(key, 0) {
+	if db.getSpace(space) == nil {
 		return sortedrun.Entry{}, false, nil
 	}
 	iterator, err := db.NewIterator(space)
