@@ -90,9 +90,10 @@ func TestAlterTableUnderLoadKeepsEveryWrite(t *testing.T) {
 	} {
 		for seed := range 3 * max(1, *seedCount/3) {
 			t.Run(fmt.Sprint(name, " seed=", seed), func(t *testing.T) {
-				const rowCount = 100
-				// Format version 3 visits the rows in key order, also after an activation during the job.
-				initialVersion, isActivated := []uint32{4, 3, 3}[seed%3], seed%3 == 2
+				const minStepCount = 25
+				// Format version 3 visits the rows in key order, also after an activation during the job. Version 4 needs more rows
+				// for as many steps, because it skips those that were written since the first step.
+				initialVersion, rowCount, isActivated := []uint32{4, 3, 3}[seed%3], []int64{300, 100, 100}[seed%3], seed%3 == 2
 				ledger, random := newVersionedJobLedger(t, initialVersion, rowCount), rand.New(rand.NewPCG(seed, 0))
 				finishAlter(t, ledger, startAlter(t, ledger, "items", func(schema *table.Schema) {
 					schema.AddIndex(table.Index{Name: "by_label", Columns: []table.ColumnID{labelColumn}})
@@ -118,10 +119,6 @@ func TestAlterTableUnderLoadKeepsEveryWrite(t *testing.T) {
 					if isActivated && stepCount == 5 {
 						ledger.ActivateFormat(4)
 					}
-				}
-				minStepCount := rowCount / stepRows
-				if initialVersion == 4 {
-					minStepCount /= 3 // A step skips the rows that were written since the first one.
 				}
 				require.GreaterOrEqual(t, stepCount, minStepCount)
 				require.Equal(t, proof.OutcomeCommitted, finishAlter(t, ledger, position).Code)
@@ -162,6 +159,99 @@ func mutateItems(random *rand.Rand, schema *table.Schema, rows map[int64][]table
 	}
 	rows[id] = row
 	return []txbody.Write{replaytest.NewUpdate(schema, row...)}
+}
+
+// A job may fail only if the table has violated its target, and must fail if the violation lasts.
+func TestJobUnderLoadEndsAsItsConstraintRequires(t *testing.T) {
+	t.Parallel()
+	const rowCount, keyCount = 60, 70
+	for name, change := range map[string]struct {
+		edit              func(*table.Schema)
+		isUnique, isChild bool
+	}{
+		"unique index":        {addUniqueIndex, true, false},
+		"primary key":         {replacePrimaryKey, true, false},
+		"foreign key":         {addParentKey, false, true},
+		"rewrite with a key":  {func(schema *table.Schema) { addParentKey(schema); replacePrimaryKey(schema) }, true, true},
+		"unique foreign keys": {func(schema *table.Schema) { addUniqueIndex(schema); addParentKey(schema) }, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			committedCount, runCount := uint64(0), 4**seedCount
+			for seed := range runCount {
+				ledger, random := newJobLedger(t, rowCount), rand.New(rand.NewPCG(seed, 2))
+				items, parents := findSchema(ledger, "items"), findSchema(ledger, "parents")
+				quantities, isParent := map[int64]int64{}, map[int64]bool{}
+				for id := range int64(rowCount) {
+					quantities[id], isParent[id] = id, true
+				}
+				isViolated := func() bool {
+					values := slices.Sorted(maps.Values(quantities))
+					return change.isChild && slices.ContainsFunc(values, func(value int64) bool { return !isParent[value] }) ||
+						change.isUnique && len(slices.Compact(values)) < len(quantities)
+				}
+				position, wasViolated := startAlter(t, ledger, "items", change.edit), false
+				for ledger.Store.Snapshot().Catalog().HasJobs() {
+					var transactions []proof.Transaction
+					oldQuantities := maps.Clone(quantities)
+					for len(transactions) < 4 {
+						id, quantity, previousQuantities, wasParent := random.Int64N(keyCount), random.Int64N(keyCount), maps.Clone(quantities), maps.Clone(isParent)
+						schema, write := items, updateItem(items, id, quantity, "")
+						switch old, exists := quantities[id]; {
+						case random.IntN(4) == 0:
+							if schema, write, isParent[id] = parents, insertItem(parents, id, 0, ""), !wasParent[id]; wasParent[id] {
+								write = deleteItem(parents, id)
+							}
+						case !exists:
+							write, quantities[id] = insertItem(items, id, quantity, ""), quantity
+						case random.IntN(6) == 0:
+							write = deleteItem(items, id)
+							delete(quantities, id)
+						case random.IntN(4) == 0: // The row stays as it is, unless it has been written.
+							write = updateItem(items, id, old, fmt.Sprint(id))
+						default:
+							quantities[id] = quantity
+						}
+						if isViolated() && !wasViolated && random.IntN(80) > 0 {
+							quantities, isParent = previousQuantities, wasParent
+							continue
+						}
+						wasViolated = wasViolated || isViolated()
+						transactions = append(transactions, replaytest.NewTransaction(2, ledger.NewBody(schema, write)))
+					}
+					ledger.Now = ledger.Now.Add(replay.MaxStepInterval) // The batch starts with a step.
+					outcomes := ledger.AppendBatch(ledger.SignSubmission(ledger.GetReplica(2), transactions...)).Outcomes
+					if findSchema(ledger, "items").Version != items.Version { // That step was the last one.
+						quantities = oldQuantities
+						break
+					}
+					for _, outcome := range outcomes {
+						ledger.RequireCommitted(outcome)
+					}
+				}
+				if finishAlter(t, ledger, position).Code != proof.OutcomeCommitted {
+					require.True(t, wasViolated, "seed=%d", seed)
+					continue
+				}
+				committedCount, isParent = committedCount+1, map[int64]bool{}
+				for _, row := range readTable(t, ledger, "parents") {
+					isParent[row[0].Int()] = true
+				}
+				require.False(t, isViolated(), "seed=%d", seed)
+				altered := findSchema(ledger, "items")
+				for _, index := range altered.ListIndexes() {
+					rows, actual := scanRows(t, ledger.Store.Snapshot(), altered, index.ID), map[int64]int64{}
+					for _, row := range rows {
+						actual[row[0].Int()] = row[1].Int()
+					}
+					require.Len(t, rows, len(quantities), "seed=%d, index=%s", seed, index.Name)
+					require.Equal(t, quantities, actual, "seed=%d, index=%s", seed, index.Name)
+				}
+				requireReproducible(t, ledger, seed)
+			}
+			require.Positive(t, committedCount)
+			require.Less(t, committedCount, runCount)
+		})
+	}
 }
 
 func TestViolationEndsJobAndKeepsOldSchema(t *testing.T) {
