@@ -134,7 +134,7 @@ Cells are medians of four turns of 1 s, on a busy Xeon VM. Each block of rows is
 Turns of one variant differed by up to 50%, so these do not rank the variants. The exception is a precaution: a parked commit has just woken the submitter, which another thread would have to steal, and that takes long on a host with steal time.
 With 300 tx/s of its own clients beside many-origin replay, a node used 1.5% less CPU time than its sibling without the change, in two runs with swapped builds. A saturated node has no idle processor, so its workers do not block. No run on the full topology has isolated the change.
 
-Whole runs of 3 s then alternated between the two builds. **The gain is 7% with four connections per node on a quiet machine, and none with more.** At 48 connections the change may cost 2%.
+Whole runs of 3 s then alternated between the two builds. **The gain is 7% with four connections per node on a quiet machine, and none with more.** At 48 connections the change may cost 2%. Whole runs on the busy machine did not confirm the gain of the turns, and were lower in four of the six pairs below.
 
 | tx/s | Connections | Before | After |
 |---|--:|--:|--:|
