@@ -64,7 +64,9 @@ func TestWindowKeepsTheQueueOfSaturatedLinksShort(t *testing.T) {
 	submission := &proof.Submission{Encoded: make([]byte, submissionBytes)}
 	for _, linkBytesPerSecond := range []time.Duration{2 << 20, 8 << 20, 100 << 20} {
 		controller, membership := NewController(), newMembership(t, partyCount, 1)
-		controller.window.initialEndTime = -1
+		if linkBytesPerSecond < initialTotalWeight { // A new leader's window takes such links over a second.
+			controller.window.initialEndTime = -1
+		}
 		var deliveryTimes []time.Duration
 		var idleTime, maxDelay time.Duration
 		for now := time.Duration(0); now < duration; now += step {
