@@ -31,6 +31,9 @@ const (
 	longClientTimeout  = 40 * time.Second
 
 	maximumReportedErrors = 10
+
+	// SetupRetryCounter names the count of NewSession's retryable errors. On a virtual clock it must be 0.
+	SetupRetryCounter = "repeated setup statements"
 )
 
 // Workload selects the clients that run besides those of lists, accounts, prices, locks and schema changes.
@@ -99,6 +102,7 @@ func NewSession(t *testing.T, backend Backend, workload Workload, totals *Statis
 }
 
 func (s *Session) createTables() {
+	const ownerName = "party1-replica1"
 	statements := listSchemaStatements()
 	if s.workload.ItemClientCount > 0 {
 		statements = append(statements, formatPaddingInsert())
@@ -112,17 +116,34 @@ func (s *Session) createTables() {
 	if s.workload.UsesErasure {
 		statements = append(statements, erasedTableDefinition)
 	}
-	conn := s.Network.Dial("party1-replica1")
-	for _, statement := range statements {
-		_, err := conn.Exec(statement)
-		require.NoError(s.t, err)
+	for index, statement := range statements {
+		s.executeOnce(ownerName, fmt.Sprint("setup-", index), statement)
 	}
 	var err error
-	s.schemaHeight, err = conn.QueryInt("SELECT LEDGER_HEIGHT()")
+	s.schemaHeight, err = s.Network.Dial(ownerName).QueryInt("SELECT LEDGER_HEIGHT()")
 	require.NoError(s.t, err)
 	for _, replica := range s.Network.ListNodes(proof.RoleReplica) {
 		s.Network.WaitForStatus(replica.Name, func(status httpapi.Status) bool { return int64(status.Height) >= s.schemaHeight })
 	}
+}
+
+// executeOnce repeats statement under idempotencyKey after a retryable error. A node that was ready becomes stale
+// whenever its machine delays it by 2 s, and then refuses a write or cannot tell its outcome.
+func (s *Session) executeOnce(nodeName, idempotencyKey, statement string) {
+	clustertest.WaitUntil(s.t, func() error {
+		conn := s.Network.Dial(nodeName) // The driver closes a connection after error 1180, whose SQLSTATE has class 08.
+		defer conn.Close()
+		err := setIdempotencyKey(conn, idempotencyKey)
+		if err == nil {
+			_, err = conn.Exec(statement)
+		}
+		if err != nil {
+			require.NotContains(s.t, []sqlclient.ErrorClass{sqlclient.Permanent, sqlclient.ConnectionLost}, sqlclient.ClassifyError(err), "%.80s: %v", statement, err)
+			s.LogEvent("repeating %.80s: %v", statement, err)
+			s.Statistics.AddCount(SetupRetryCounter, 1)
+		}
+		return err
+	})
 }
 
 // CheckHistory stops the clients, reads the final state and reports each violation. After a failure it writes

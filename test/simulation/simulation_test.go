@@ -134,6 +134,7 @@ func runSeed(t *testing.T, planned plan, runSchedule func(*simulation)) {
 		}
 		n := newNetwork(t, planned, *seedDirectory)
 		s := &simulation{Session: fault.NewSession(t, n, planned.workload, statistics), network: n, recentlyReplaced: map[string]bool{}}
+		require.Zero(t, statistics.Counts[fault.SetupRetryCounter], "errors of a ready node without faults")
 		_, err := s.Network.Dial("party1-replica1").Exec("CREATE TABLE markers (id BIGINT PRIMARY KEY, repetitions BIGINT NOT NULL)")
 		require.NoError(t, err)
 		runSchedule(s)
