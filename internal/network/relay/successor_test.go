@@ -2,11 +2,13 @@ package relay
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/proof"
@@ -61,9 +63,24 @@ func TestUnrecordedSuccessorOfASingleLogNodeHaltsNoNode(t *testing.T) {
 	forger, restarted := network.startServer("party1-verifier"), network.startServer("party1-replica1")
 	commitLogReplacement(t, forger.store) // The proof has only the signature of the approved key.
 	logNode := network.startServer("log1")
+	require.NoError(t, restarted.store.Append(ledgertest.CommitBatch(t, logNode.store, nil, []byte("before the restart"))))
 	ledgertest.CommitBatch(t, logNode.store, nil, []byte("current"))
+	waitUntil(t, "the node has the successor's proof", func() bool { return len(restarted.findUnknownLogNodes(t.Context())) == 1 })
 	logNode.startHeartbeats()
 	restarted.startSubscriber()
-	waitUntil(t, "the node is current", func() bool { return restarted.store.Height() > 0 && restarted.IsFresh(restarted.store.Height()) })
+	waitUntil(t, "the node is current", func() bool { return restarted.isCurrentWith(logNode) })
 	require.Equal(t, logNode.store.LastHeader(), restarted.store.LastHeader())
+}
+
+func TestUnrecordedSuccessorOfASingleLogNodeServesNoLedger(t *testing.T) {
+	network := newTestNetwork(t)
+	forger, restarted := network.startServer("party1-verifier"), network.startServer("party1-replica1")
+	commitLogReplacement(t, forger.store)
+	restarted.startSubscriber()
+	waitUntil(t, "the node has copied the forged ledger", func() bool { return restarted.store.CheckpointHeight() == forger.store.CheckpointHeight() })
+	var violation error
+	if logNodes := restarted.store.Membership().Latest().LogNodes; logNodes[0].Name != "log1" {
+		violation = fmt.Errorf("the node follows %s, which only that node's own key has confirmed", logNodes[0].Name)
+	}
+	bugtest.ExpectFailure(t, "journal/bugs/unrecorded-successor-serves-a-ledger.md", violation)
 }
