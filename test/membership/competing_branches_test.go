@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
 	"github.com/vinterhall/vinterdb/internal/network/anchor"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
@@ -78,7 +79,7 @@ func TestSecondQuorumStopsTheFirstBranchUntilItsPartyLeaves(t *testing.T) {
 
 	// A node must not copy the abandoned branch from a sibling that has yet to receive the anchor.
 	sibling := c.processes[firstReplica].command.Process
-	require.NoError(t, sibling.Signal(syscall.SIGSTOP))
+	require.NoError(t, cluster.SignalProcess(sibling, syscall.SIGSTOP))
 	c.installAnchors(c.surviving, "farm-verifier")
 	c.waitForEpoch(2, "farm-verifier", "farm-replica2")
 	require.NoError(t, sibling.Signal(syscall.SIGCONT))

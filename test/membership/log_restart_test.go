@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/logclient"
@@ -37,7 +38,7 @@ func TestLosingLogLeaderFailsNoCommit(t *testing.T) {
 			stopLoad := c.startLoad()
 			for range 3 {
 				lost := c.waitForLeader(names).Name
-				require.NoError(t, c.processes[lost].command.Process.Signal(signal))
+				require.NoError(t, cluster.SignalProcess(c.processes[lost].command.Process, signal))
 				successor := c.waitForLeader(slices.DeleteFunc(slices.Clone(names), func(name string) bool { return name == lost }))
 				c.waitForStatus(firstReplica, func(status httpapi.Status) bool { return status.Height > successor.Height+10 })
 				if signal == syscall.SIGSTOP {

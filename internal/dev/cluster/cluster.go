@@ -257,7 +257,7 @@ func (c *Cluster) SignalNodes(signal syscall.Signal, names ...string) error {
 		if err != nil {
 			return err
 		}
-		if err := current.command.Process.Signal(signal); err != nil {
+		if err := SignalProcess(current.command.Process, signal); err != nil {
 			return fmt.Errorf("signal %s: %w", name, err)
 		}
 	}

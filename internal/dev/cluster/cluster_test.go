@@ -1,9 +1,12 @@
 package cluster_test
 
 import (
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
 
@@ -88,4 +91,20 @@ func TestPartyNodesArePinned(t *testing.T) {
 
 func TestFormatCommandQuotesArguments(t *testing.T) {
 	require.Equal(t, `/bin/x --dir 'a b' 'it'\''s $HOME' ''`, cluster.FormatCommand("/bin/x", "--dir", "a b", "it's $HOME", ""))
+}
+
+func TestProcessIsStoppedWhenTheSignalReturns(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("the state of a process needs /proc")
+	}
+	command := exec.Command("sleep", "60")
+	require.NoError(t, command.Start())
+	defer func() { _, _ = command.Process.Kill(), command.Wait() }()
+	for range 100 {
+		require.NoError(t, cluster.SignalProcess(command.Process, syscall.SIGSTOP))
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", command.Process.Pid))
+		require.NoError(t, err)
+		require.Contains(t, string(status), "T (stopped)")
+		require.NoError(t, cluster.SignalProcess(command.Process, syscall.SIGCONT))
+	}
 }

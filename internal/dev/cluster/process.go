@@ -5,13 +5,19 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
 )
 
-const shutdownTimeout = 15 * time.Second
+const (
+	shutdownTimeout = 15 * time.Second
+	pauseTimeout    = time.Minute
+)
+
+var stoppedStatePattern = regexp.MustCompile(`(?m)^State:\s+[TtZX]`)
 
 // process is one run of a node.
 type process struct {
@@ -56,6 +62,21 @@ func (p *process) isRunning() bool {
 	default:
 		return true
 	}
+}
+
+// SignalProcess sends signal to target. On Linux, SIGSTOP has taken effect when it returns: the kernel stops no thread before the one
+// that got the signal has run, which a busy machine or a pending fsync delays, and the others keep serving requests until then.
+func SignalProcess(target *os.Process, signal syscall.Signal) error {
+	if err := target.Signal(signal); err != nil || signal != syscall.SIGSTOP {
+		return err
+	}
+	for start := time.Now(); time.Since(start) < pauseTimeout; time.Sleep(100 * time.Microsecond) {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", target.Pid))
+		if err != nil || stoppedStatePattern.Match(status) {
+			return nil // Without the file, the process has exited or the system is another.
+		}
+	}
+	return fmt.Errorf("pid=%d has not stopped within %v of SIGSTOP", target.Pid, pauseTimeout)
 }
 
 // terminate sends signal and waits for the exit. It sends SIGKILL after shutdownTimeout.
