@@ -48,6 +48,11 @@ func (s *Session) checkErasures() {
 	requestCount, err := conn.QueryInt("SELECT COUNT(*) FROM ledger.erasures")
 	require.NoError(s.t, err)
 	require.Positive(s.t, requestCount, "erasure requests during the faults")
+	// A recovery can abandon the write that has replaced an erased value.
+	if status := s.Network.WaitForStatus(s.replicas["party1"][0].Name, func(httpapi.Status) bool { return true }); status.Epoch == 1 {
+		_, err := checkSealedNotes(conn, "erased_notes")
+		require.NoError(s.t, err, "the requests have erased no current value")
+	}
 	for id := range int64(erasedRowCount) {
 		_, err := conn.Exec("REPLACE INTO erased_notes VALUES (?, 1, ?)", id, formatSealedNote(1))
 		require.NoError(s.t, err)

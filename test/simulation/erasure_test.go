@@ -279,6 +279,36 @@ func TestErasureOfAnAbandonedBranchStaysAndTheNewBranchErasesToo(t *testing.T) {
 	})
 }
 
+func TestEmptyNodesJoinABranchWhoseCurrentValueIsErased(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		const replica = "party1-replica1"
+		s.createDeliveries("BY ALL ERASE BY ('party1')")
+		contents := s.readCiphertexts(replica)
+		s.waitForQuorumHeight("party3-verifier", s.synchronizeNodes(s.listRunningPartyNodes()).height)
+		recovery := s.prepareRecovery("new", []cluster.Node{s.Network.GetNode("party3-verifier")}, true)
+		s.executeAt(replica, "DELETE FROM deliveries", formatErasure(0), formatErasure(1))
+		s.requireErased(contents[:2], contents[2])
+		s.Network.KillNodes(cluster.ListNames(s.Network.ListNodes(proof.RoleLog))...)
+		s.executeRecovery(recovery)
+		s.waitForEpoch(s.listRunningPartyNodes(), recovery.epoch)
+
+		s.restartNodes(cluster.ListNames(s.listPartyNodes("party2")), s.Network.EraseDisk)
+		s.waitForQuorumHeight("party2-verifier", s.synchronizeNodes(s.listRunningPartyNodes()).height)
+		time.Sleep(time.Minute) // Every node scrubs its payloads.
+		for _, name := range []string{replica, "party2-replica1"} {
+			_, err := s.Network.Dial(name).QueryInt("SELECT LENGTH(driver) FROM deliveries WHERE id = 0")
+			require.EqualValues(s.t, 1143, sqlclient.GetErrorNumber(err), "%s: %v", name, err)
+			s.requireReadableCount(name, 2, 1)
+		}
+		s.executeAt(replica, "UPDATE /*+ IDEMPOTENCY_KEY('kind') */ deliveries SET kind = 1 WHERE id = 0",
+			"UPDATE /*+ IDEMPOTENCY_KEY('driver') */ deliveries SET driver = 'Ada' WHERE id = 0", "DELETE FROM deliveries WHERE id = 1", formatErasure(0), formatErasure(1))
+		s.requireErased(contents[:2], contents[2])
+		for _, name := range []string{replica, "party2-replica1"} {
+			s.requireReadableCount(name, 0, 0)
+		}
+	})
+}
+
 // receivedBytes collects the frames that a node receives, after decompression.
 type receivedBytes struct {
 	mutex   sync.Mutex
