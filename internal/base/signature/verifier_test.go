@@ -107,6 +107,25 @@ func TestVerdictsInAGroupAreIndependent(t *testing.T) {
 	}
 }
 
+func TestEachInvalidSignatureRejectsACheckpoint(t *testing.T) {
+	genesis := prooftest.NewGenesis(1, 1, 7)
+	genesis.SignatureVerifier = new(Verifier)
+	membership, err := proof.NewMembership(genesis)
+	require.NoError(t, err)
+	for round := range 2 * tableThreshold { // The keys get their tables meanwhile.
+		valid := prooftest.SignCheckpoint(membership, proof.LogHead{Epoch: membership.Epoch, Height: proof.Height(1 + round)})
+		require.NoError(t, valid.Verify(membership))
+		for index := range valid.Signatures {
+			forged := valid
+			forged.Signatures = slices.Clone(valid.Signatures)
+			forged.Signatures[index].Signature[2*round%ed25519.SignatureSize] ^= 0x80
+			require.ErrorContains(t, forged.Verify(membership), membership.LogNodes[index].Name, "round=%d", round)
+			forged.Signatures[index].Signature = valid.Signatures[(index+1)%len(valid.Signatures)].Signature
+			require.ErrorContains(t, forged.Verify(membership), membership.LogNodes[index].Name, "round=%d", round)
+		}
+	}
+}
+
 // The zero key has small order, so anyone can sign for it. It must not stand in for the key of an unknown node.
 func TestSubmissionsOfUnknownNodesAreRejected(t *testing.T) {
 	for _, verifier := range []proof.SignatureVerifier{nil, new(Verifier)} {
