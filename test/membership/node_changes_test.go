@@ -71,6 +71,21 @@ func TestAddedNodesStartFromTheirOutputDirectory(t *testing.T) {
 	c.requireHealthy(height)
 }
 
+func TestAdditionDoesNotReinstateARevokedKeyFile(t *testing.T) {
+	t.Parallel()
+	c := foundConsortium(t, []string{"farm"}, []string{"log1"})
+	listAddArguments := func(name, directoryName string) []string {
+		return []string{"key", "add", name, "--role=replica", "--address", c.allocateAddress(), "--output", c.getPath(directoryName, "")}
+	}
+	c.stopNodes(syscall.SIGTERM, "farm-replica2")
+	c.changeNodes(listAddArguments("added", "stolen")...)
+	for name, directoryName := range map[string]string{"added": "stolen", "farm-replica2": "farm"} {
+		c.changeNodes("key", "revoke", name)
+		c.requireRefusal("revoked or retired key", c.appendAdminFlags(listAddArguments(name, directoryName)...)...)
+	}
+	c.changeNodes(listAddArguments("added", "successor")...)
+}
+
 func TestMovedNodesListenAtTheirNewAddresses(t *testing.T) {
 	t.Parallel()
 	c := foundConsortium(t, []string{"farm", "mill"}, []string{"log1"})

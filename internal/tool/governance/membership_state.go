@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
@@ -33,6 +34,22 @@ func FetchMembershipState(ctx context.Context, config nodeconfig.Config) (*Membe
 	}
 	state.Membership, err = nodeconfig.ApplyChanges(genesis, state.Changes)
 	return state, err
+}
+
+// hasEverListedNodeKey reports whether the genesis file or a change gave publicKey to a party's node.
+func (state *MembershipState) hasEverListedNodeKey(publicKey proof.PublicKey) bool {
+	var nodes []proof.Node
+	for _, party := range state.genesis.Parties {
+		nodes = append(nodes, party.Nodes...)
+	}
+	for _, change := range state.Changes {
+		if admitted := change.Action.AdmitParty; admitted != nil {
+			nodes = append(nodes, admitted.Nodes...)
+		} else if changed := change.Action.SetPartyNodes; changed != nil {
+			nodes = append(nodes, changed.Nodes...)
+		}
+	}
+	return slices.ContainsFunc(nodes, func(node proof.Node) bool { return node.PublicKey == publicKey })
 }
 
 // proveNodeKey returns the changes that lead from the genesis file to the key of the node with the given ID.

@@ -42,16 +42,21 @@ func (admin PartyAdmin) AddNode(ctx context.Context, addition NodeAddition) (pro
 		return 0, errors.New("--read-only needs --role replica and --output")
 	}
 	var config nodeconfig.Config
+	usesKeyFile := addition.Node.PublicKey == (proof.PublicKey{})
 	if addition.OutputDirectory != "" {
 		var err error
 		if config, err = admin.writeNodeFiles(ctx, &addition); err != nil {
 			return 0, err
 		}
-	} else if addition.Node.PublicKey == (proof.PublicKey{}) {
+	} else if usesKeyFile {
 		return 0, errors.New("--output is required without --public-key")
 	}
 	height, changes, err := admin.submitNodes(ctx, func(state *MembershipState, party *proof.Party) (*proof.Signature, error) {
-		if existing, found := state.Membership.FindNodeByKey(addition.Node.PublicKey); !found || existing != addition.Node.buildNode(existing.ID, party.ID) {
+		existing, found := state.Membership.FindNodeByKey(addition.Node.PublicKey)
+		if !found && usesKeyFile && state.hasEverListedNodeKey(addition.Node.PublicKey) {
+			return nil, fmt.Errorf("%s has a revoked or retired key; pass a new --output directory", filepath.Join(addition.OutputDirectory, config.KeyFile))
+		}
+		if !found || existing != addition.Node.buildNode(existing.ID, party.ID) {
 			party.Nodes = append(party.Nodes, addition.Node.buildNode(state.Membership.FindUnusedPartyNodeID(party.ID), party.ID))
 		}
 		return addition.PossessionProof, nil
