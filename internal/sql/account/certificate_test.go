@@ -19,7 +19,10 @@ func TestNoValueImitatesAFurtherAttribute(t *testing.T) {
 		`/O=a\+O=b`:    {{organization("a+O=b")}},
 		`/O=a\\/O=b`:   {{organization(`a\`)}, {organization("b")}},
 		`/O=g\xC3\xA5`: {{organization("gå")}},
-		`/1.2.3=a`:     {{{Type: asn1.ObjectIdentifier{1, 2, 3}, Value: "a"}}},
+		`/jurisdictionC=DE/dnQualifier=a`: {
+			{{Type: asn1.ObjectIdentifier{1, 3, 6, 1, 4, 1, 311, 60, 2, 1, 3}, Value: "DE"}}, {{Type: asn1.ObjectIdentifier{2, 5, 4, 46}, Value: "a"}},
+		},
+		`/1.2.3=a`: {{{Type: asn1.ObjectIdentifier{1, 2, 3}, Value: "a"}}},
 	} {
 		encoded, err := asn1.Marshal(name)
 		require.NoError(t, err)
