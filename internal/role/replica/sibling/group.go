@@ -91,7 +91,11 @@ func (group *Group) SetMembers(replicas []proof.Node, marks map[proof.NodeID]Mar
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	defer group.changed.Broadcast()
-	now := time.Now()
+	group.setMembersAt(replicas, marks, rules, time.Now())
+}
+
+// setMembersAt requires the mutex.
+func (group *Group) setMembersAt(replicas []proof.Node, marks map[proof.NodeID]Mark, rules format.Rules, now time.Time) {
 	if group.gate.self.mark != Attached && marks[group.config.Self.ID] == Attached {
 		group.attachmentHeight = group.appliedHeight + 1
 	}
@@ -219,9 +223,7 @@ func (group *Group) Run(ctx context.Context) error {
 		isCaughtUp := group.config.IsCaughtUp()
 		group.mutex.Lock()
 		group.startLinks(ctx, &workers)
-		maps.DeleteFunc(group.gate.siblings, func(id proof.NodeID, sibling *progress) bool {
-			return group.links[id] == nil && sibling.isExempt(time.Now())
-		})
+		group.deleteFormerSiblings(time.Now())
 		group.releaseDue()
 		isMarkPending := group.writeDueMarks(isCaughtUp, writeMark)
 		var tick <-chan time.Time
@@ -237,6 +239,13 @@ func (group *Group) Run(ctx context.Context) error {
 		case <-group.skipTimer.C:
 		}
 	}
+}
+
+// deleteFormerSiblings deletes the removed and the read-only nodes for which no commit waits any more. It requires the mutex.
+func (group *Group) deleteFormerSiblings(now time.Time) {
+	maps.DeleteFunc(group.gate.siblings, func(id proof.NodeID, sibling *progress) bool {
+		return group.links[id] == nil && sibling.isExempt(now)
+	})
 }
 
 // writeDueMarks reports whether this node's own mark may need a write without any further event. It requires the mutex.
