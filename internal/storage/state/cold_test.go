@@ -208,18 +208,22 @@ func TestSealedPrunedAndJoinedStoresMigrateToObjects(t *testing.T) {
 			return complete.getPrunedOptions(disk)
 		},
 	} {
-		shared, disk := newBucket(t), vfs.NewMem()
-		options := shared.addArchive(prepare(shared, disk))
-		options.MaxLocalBytes = 16 << 20 // The last versions of each table then stay local, so no new stub appears.
-		store := &coldStore{statetest.OpenWithOptions(t, options), t, options}
-		complete.copyHeights(store.Store, complete.Height())
-		store.evictAll()
-		for _, suffix := range []string{recordlog.SegmentSuffix, ".sealed"} {
-			paths, _ := listLogFiles(t, disk, suffix)
-			require.False(t, slices.ContainsFunc(paths, func(path string) bool { return strings.Contains(path, "table-6") }), "%s: %q", name, paths)
+		for _, sealsLastVersions := range []bool{false, true} {
+			shared, disk := newBucket(t), vfs.NewMem()
+			options, removedSuffixes := shared.addArchive(prepare(shared, disk)), []string{recordlog.SegmentSuffix}
+			if !sealsLastVersions { // No new stub appears, so any is left from before the migration.
+				options.MaxLocalBytes, removedSuffixes = 16<<20, append(removedSuffixes, ".sealed")
+			}
+			store := &coldStore{statetest.OpenWithOptions(t, options), t, options}
+			complete.copyHeights(store.Store, complete.Height())
+			store.evictAll()
+			for _, suffix := range removedSuffixes {
+				paths, _ := listLogFiles(t, disk, suffix)
+				require.False(t, slices.ContainsFunc(paths, func(path string) bool { return strings.Contains(path, "table-6") }), "%s: %q", name, paths)
+			}
+			complete.model.RequireStore(store.Store)
+			require.NoError(t, scrubStore(store.Store, nil), name)
 		}
-		complete.model.RequireStore(store.Store)
-		require.NoError(t, scrubStore(store.Store, nil), name)
 	}
 }
 
