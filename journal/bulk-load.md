@@ -85,6 +85,18 @@ witnesses 2.4, lookups in base runs 2.2, the measurement of the directory 1.3 an
 
 The fast encoder would save 7 µs, which is a third of a core at 50,000 tx/s, and add about 20 TB a month. So the target stays missed. The control compresses nothing.
 
+## The cost to another party
+
+An independent model-run test let one party insert 1,500 rows per statement on 16 connections to two nodes, while the other updated one row. All nine nodes shared six cores of a busy VM.
+Each cell has two alternating runs of 5 s, before and after all changes on this page.
+
+| The other party's pause between commits | Its median, ms: before | After | Its slowest: before | After | Loaded rows per second: before | After |
+|---|--:|--:|--:|--:|--:|--:|
+| 200 ms | 18; 23 | 47; 66 | 68; 86 | 176; 196 | 182,000; 251,000 | 350,000; 307,000 |
+| 10 ms | 19; 17 | 39; 35 | 110; 63 | 126; 126 | 214,000; 217,000 | 332,000; 346,000 |
+
+So the load is about half again as fast, and another party's commits beside it take two to three times as long.
+
 ## Not done
 
 - `hashindex` keeps its own sorter. Its files are those of released data directories, so `sortedrun` would add a migration.
