@@ -17,12 +17,17 @@ type identity struct {
 	activeRoles      []string
 	// hasSelectedRoles says that a new connection may have other active roles.
 	hasSelectedRoles bool
+	// isReset lasts from a reset of the connection to the next reload, which may find other default roles.
+	isReset bool
 }
 
 // newIdentity ignores those of roleNames that storedUser does not hold. It does not modify roleNames.
 func newIdentity(storedUser *account.Account, directory account.Directory, roleNames []string, hasSelectedRoles bool) identity {
 	activeRoles := slices.DeleteFunc(slices.Clone(roleNames), func(name string) bool { return !storedUser.HasRole(name) })
-	return identity{directory.ActivateRoles(storedUser, activeRoles), storedUser, directory, activeRoles, hasSelectedRoles}
+	return identity{
+		user: directory.ActivateRoles(storedUser, activeRoles), storedUser: storedUser, directory: directory,
+		activeRoles: activeRoles, hasSelectedRoles: hasSelectedRoles,
+	}
 }
 
 func newLoginIdentity(storedUser *account.Account, directory account.Directory) identity {
@@ -32,15 +37,27 @@ func newLoginIdentity(storedUser *account.Account, directory account.Directory) 
 // reloadIdentity applies the changes of the accounts. Any change replaces all accounts of the directory.
 func (client *clientContext) reloadIdentity() error {
 	user, directory, err := client.engine.accounts.findAccount(client.userName)
-	if err != nil || user == client.storedUser {
+	if err != nil {
 		return err
+	} else if user == client.storedUser {
+		client.isReset = false
+		return nil
 	} else if user == nil || user.IsLocked || user.Generation != client.user.Generation {
 		return sqlerror.NewError(sqlerror.CodeAccessDenied, "Access denied for user '%s': the account was dropped or locked", client.userName)
 	} else if err := user.CheckTLS(client.login.TLS); err != nil {
 		return sqlerror.NewError(sqlerror.CodeAccessDenied, "Access denied for user '%s': the connection does not satisfy the account's REQUIRE clause", client.userName)
 	}
-	client.identity = newIdentity(user, directory, client.activeRoles, client.hasSelectedRoles)
+	if client.isReset {
+		client.identity = newLoginIdentity(user, directory)
+	} else {
+		client.identity = newIdentity(user, directory, client.activeRoles, client.hasSelectedRoles)
+	}
 	return nil
+}
+
+func (client *clientContext) resetRoles() {
+	client.identity = newLoginIdentity(client.storedUser, client.directory)
+	client.isReset = true
 }
 
 func (client *clientContext) setRole(command *parse.SetRole) error {

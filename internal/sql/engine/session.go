@@ -103,7 +103,7 @@ func (session *Session) Reset() error {
 	session.objects.removeAll()
 	session.removeTemporaryTables()
 	session.swapState(sessionState{})
-	session.identity = newLoginIdentity(session.storedUser, session.directory)
+	session.resetRoles()
 	session.updateAdmission()
 	return session.resetSettings()
 }
