@@ -60,6 +60,7 @@ func newRestoreCommand() *cobra.Command {
 		}
 		return identity.Genesis, err
 	}, func(copier backup.Copier, directory string) (backup.Summary, error) {
+		copier.MaxLocalBytes = config.Storage.MaxLocalMiB << 20
 		return copier.RestoreBackup(command.Context(), directory, config.DataDirectory, identity.Self.Role)
 	})
 	return command

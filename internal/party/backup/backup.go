@@ -22,6 +22,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/party/partynode"
+	"github.com/vinterhall/vinterdb/internal/party/payloadsync"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
@@ -43,6 +44,9 @@ type Summary struct {
 type Copier struct {
 	Genesis        *proof.Genesis
 	ReportProgress func(format string, arguments ...any)
+	// MaxLocalBytes is the local limit of the node that is restored, or 0. That node needs segments that fit the limit, and
+	// the payload segments of its siblings, because they erase only in their own archive objects.
+	MaxLocalBytes int64
 }
 
 // CreateBackup creates or extends the backup in directory from a running replica node. If it fails, the
@@ -267,12 +271,15 @@ func checkEmptyDirectory(dataDirectory string) error {
 }
 
 func (copier Copier) openStores(fileSystem vfs.FS, directory, stateName string) (opened stores, err error) {
-	opened.ledger, err = ledger.Open(ledger.Options{FS: fileSystem, Directory: filepath.Join(directory, partynode.LedgerDirectoryName), Genesis: copier.Genesis})
+	segmentBytes := payloadsync.ChooseSegmentBytes(copier.MaxLocalBytes)
+	opened.ledger, err = ledger.Open(ledger.Options{
+		FS: fileSystem, Directory: filepath.Join(directory, partynode.LedgerDirectoryName), Genesis: copier.Genesis, SegmentBytes: segmentBytes,
+	})
 	if err != nil {
 		return stores{}, err
 	}
 	ledgerStore := opened.ledger
-	opened.payloads, err = payload.Open(payload.Options{FS: fileSystem, Directory: filepath.Join(directory, payload.DirectoryName), Ledger: ledgerStore})
+	opened.payloads, err = payload.Open(payload.Options{FS: fileSystem, Directory: filepath.Join(directory, payload.DirectoryName), Ledger: ledgerStore, MaxSegmentBytes: segmentBytes})
 	if err != nil {
 		return stores{}, errors.Join(err, ledgerStore.Close())
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/party/partynode"
+	"github.com/vinterhall/vinterdb/internal/party/payloadsync"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/proof"
@@ -57,6 +59,37 @@ func TestRestoredNodeHasEveryPayloadWithoutAPeer(t *testing.T) {
 		require.Equal(t, 40, payloadCount)
 		require.NoError(t, errors.Join(store.Close(), source.Close()))
 	}
+}
+
+// A segment's first height names its archive object, in which only the nodes that have the same segment erase.
+func TestRestoredNodeHasThePayloadSegmentsOfItsLocalLimit(t *testing.T) {
+	const maxLocalBytes = 1 << 20
+	f := newFixture(t)
+	f.backUpBids()
+	f.MaxLocalBytes = maxLocalBytes
+	dataDirectory, siblingDirectory := t.TempDir(), t.TempDir()
+	_, err := f.RestoreBackup(t.Context(), f.directory, dataDirectory, proof.RoleVerifier)
+	require.NoError(t, err)
+
+	source, err := ledger.Open(ledger.Options{FS: vfs.Default, Directory: filepath.Join(dataDirectory, partynode.LedgerDirectoryName), Genesis: f.Genesis})
+	require.NoError(t, err)
+	sibling, err := payload.Open(payload.Options{
+		FS: vfs.Default, Directory: filepath.Join(siblingDirectory, payload.DirectoryName), Ledger: source, MaxSegmentBytes: payloadsync.ChooseSegmentBytes(maxLocalBytes),
+	})
+	require.NoError(t, err)
+	for height := proof.Height(1); height <= source.Height(); height++ {
+		batch, err := source.ReadBatch(height)
+		require.NoError(t, err)
+		require.NoError(t, sibling.AppendBatch(batch))
+	}
+	require.NoError(t, errors.Join(sibling.Close(), source.Close()))
+	listSegments := func(directory string) []string {
+		names, err := fs.Glob(os.DirFS(directory), payload.DirectoryName+"/*.segment")
+		require.NoError(t, err)
+		return names
+	}
+	require.Equal(t, listSegments(siblingDirectory), listSegments(dataDirectory))
+	require.Greater(t, len(listSegments(dataDirectory)), len(listSegments(f.directory)))
 }
 
 func TestBackupWithADamagedOrMissingPayloadIsRefused(t *testing.T) {

@@ -54,10 +54,16 @@ type Keeper struct {
 	repairedCount atomic.Uint64
 }
 
+// ChooseSegmentBytes returns payload.Options.MaxSegmentBytes for a party node with a local limit of maxLocalBytes, or 0 for one without.
+func ChooseSegmentBytes(maxLocalBytes int64) int64 {
+	const segmentsPerLimit = 256
+	return min(maxLocalBytes/segmentsPerLimit, payload.DefaultMaxSegmentBytes)
+}
+
 func getStoreOptions(runtime *node.Runtime, source *ledger.Store) payload.Options {
 	// maxOpenBytes bounds what a restart reads, and the disk space that the archive cannot relieve. Segments stay open until replay has
 	// passed them, and beyond the limit a lagging node must read its batches again and fetch their payloads.
-	const maxOpenBytes, segmentsPerLimit, openSharePerLimit = 2 << 30, 256, 16
+	const maxOpenBytes, openSharePerLimit = 2 << 30, 16
 	options := payload.Options{
 		FS: runtime.FS, Directory: runtime.GetDataPath(payload.DirectoryName), Ledger: source, Archive: runtime.Archive,
 		IsLogNode: runtime.Self.Role == proof.RoleLog, AbandonedDirectory: runtime.GetDataPath(integrity.BranchDirectoryName),
@@ -67,7 +73,7 @@ func getStoreOptions(runtime *node.Runtime, source *ledger.Store) payload.Option
 	}
 	options.MaxOpenBytes = maxOpenBytes
 	if limit := runtime.Config.Storage.MaxLocalMiB << 20; limit > 0 {
-		options.MaxSegmentBytes, options.MaxOpenBytes = min(limit/segmentsPerLimit, payload.DefaultMaxSegmentBytes), min(limit/openSharePerLimit, maxOpenBytes)
+		options.MaxSegmentBytes, options.MaxOpenBytes = ChooseSegmentBytes(limit), min(limit/openSharePerLimit, maxOpenBytes)
 	}
 	return options
 }
