@@ -48,6 +48,10 @@ type keyState struct {
 
 var getBaseTable = sync.OnceValue(func() *pointTable { return newPointTable(edwards25519.NewGeneratorPoint(), baseWindowBits) })
 
+// BuildBaseTable builds the table that all keys share, which otherwise holds up every verification after the first few.
+// That takes over a second with the race detector.
+func BuildBaseTable() { getBaseTable() }
+
 // VerifySignature returns what ed25519.Verify returns.
 func (verifier *Verifier) VerifySignature(key proof.PublicKey, message []byte, signature proof.Signature) bool {
 	checks := []proof.SignatureCheck{{Key: key, Message: message, Signature: signature}}

@@ -23,6 +23,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/internal/base/secretfile"
+	"github.com/vinterhall/vinterdb/internal/base/signature"
 	"github.com/vinterhall/vinterdb/internal/base/tcp"
 	"github.com/vinterhall/vinterdb/internal/network/admission"
 	"github.com/vinterhall/vinterdb/internal/network/alarmstore"
@@ -112,6 +113,7 @@ func RunWithConfig(ctx context.Context, config nodeconfig.Config, logger *slog.L
 		return err
 	}
 	defer lock.Close()
+	signature.BuildBaseTable()
 	for {
 		runtime, err := newRuntime(config, logger)
 		if err != nil {
