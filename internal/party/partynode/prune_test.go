@@ -46,13 +46,20 @@ func waitForPruningPass(t *testing.T, running *partynode.Node) {
 	require.Eventually(t, func() bool { return running.CountPruningPasses() >= expectedCount }, clustertest.Timeout, 10*time.Millisecond)
 }
 
+const longRowCount = 1500
+
 func newLongTestNetwork(t *testing.T) *testNetwork {
 	network := newTestNetwork(t)
-	for id := range int64(1500) {
-		network.origin.CommitWrites(1, network.schema, replaytest.NewInsert(network.schema, table.NewInt(rowCount+id), table.NewInt(0), table.NewBytes([]byte(originalText))))
+	network.insertRows(rowCount, longRowCount)
+	return network
+}
+
+// insertRows commits a batch for each row, and closes the last interval.
+func (network *testNetwork) insertRows(firstID, count int64) {
+	for id := firstID; id < firstID+count; id++ {
+		network.origin.CommitWrites(1, network.schema, replaytest.NewInsert(network.schema, table.NewInt(id), table.NewInt(0), table.NewBytes([]byte(originalText))))
 	}
 	network.origin.AppendBatch()
-	return network
 }
 
 // startPruningReplica keeps one second of history until the node restarts. After that only a join can omit batches.
@@ -69,9 +76,10 @@ func (network *testNetwork) startPruningReplica(disk vfs.FS) *testReplica {
 }
 
 func TestEmptyNodeJoinsOnceAVerifierAnswers(t *testing.T) {
-	network, hasRestarted := newLongTestNetwork(t), make(chan struct{})
+	network, isCopyBlocked, hasRestarted := newLongTestNetwork(t), new(atomic.Bool), make(chan struct{})
 	replica := network.startPruningReplica(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, "02.segment") {
+			isCopyBlocked.Store(true)
 			select { // This holds up the copy of the ledger.
 			case <-hasRestarted:
 			case <-t.Context().Done():
@@ -79,7 +87,9 @@ func TestEmptyNodeJoinsOnceAVerifierAnswers(t *testing.T) {
 		}
 		return nil
 	})))
-	network.WaitForStatus(replica.Node, func(httpapi.Status) bool { return replica.current.Load() != nil })
+	network.WaitForStatus(replica.Node, func(httpapi.Status) bool { return replica.current.Load() != nil && isCopyBlocked.Load() })
+	// The copied height depends on the sizes of the fetched ranges. The node must lack as many batches in any case.
+	network.insertRows(rowCount+longRowCount, int64(replica.current.Load().Ledger.Height()))
 	network.startVerifier(1)
 	network.startVerifier(2)
 	network.WaitForStatus(replica.Node, func(status httpapi.Status) bool { return strings.Contains(status.Detail, "restarting to join") })
