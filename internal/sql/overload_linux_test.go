@@ -119,7 +119,10 @@ func TestLongStatementsWaitForTurnsAndCanBeInterrupted(t *testing.T) {
 			results <- err
 		}()
 	}
-	require.Eventually(t, func() bool { return scheduler.CountWaitingTasks() >= reportCount-1 }, time.Minute, time.Millisecond)
+	// A report that started after the first interruption would be refused as long.
+	require.Eventually(t, func() bool {
+		return scheduler.CountLongJobs() == reportCount && scheduler.CountWaitingTasks() >= reportCount-1
+	}, time.Minute, time.Millisecond)
 	for _, id := range ids {
 		_, err := control.Exec(fmt.Sprint("KILL QUERY ", id))
 		require.NoError(t, err)

@@ -46,7 +46,10 @@ func (job *Job) Finish() (wasLong bool) {
 	return wasLong
 }
 
+// CountLongJobs returns the number of unfinished jobs that have needed a turn.
+func (scheduler *Scheduler) CountLongJobs() int { return int(scheduler.longJobCount.Load()) }
+
 // IsBacklogged reports whether so many jobs wait for turns that the node should start no long one.
 func (scheduler *Scheduler) IsBacklogged() bool {
-	return scheduler.longJobCount.Load() >= MinOverloadLength && scheduler.CountWaitingTasks() >= MinOverloadLength
+	return scheduler.CountLongJobs() >= MinOverloadLength && scheduler.CountWaitingTasks() >= MinOverloadLength
 }
