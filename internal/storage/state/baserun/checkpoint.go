@@ -22,6 +22,12 @@ func (writer *Writer) getCheckpointPath() string {
 	return writer.storage.getPath(writer.span, checkpointSuffix)
 }
 
+// isCheckpointDue requires that the last page is complete. An incomplete one may end at a failed read instead of the section's end.
+func (writer *Writer) isCheckpointDue() bool {
+	output := &writer.leafOutput
+	return output.builder == nil && output.ordinal%writer.storage.objectsPerCheckpoint == 0 && !writer.inputHash.IsZero() && writer.err == nil
+}
+
 func (writer *Writer) saveCheckpoint() error {
 	hashState, err := writer.directoryHash.(encoding.BinaryMarshaler).MarshalBinary()
 	if err := errors.Join(err, writer.syncOutput()); err != nil {

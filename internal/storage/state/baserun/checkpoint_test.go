@@ -1,7 +1,10 @@
 package baserun
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -82,6 +85,36 @@ func TestMergeContinuesAtItsCheckpoint(t *testing.T) {
 		actual, _ := merge(false)
 		require.Equal(t, expected.BaseRun, actual.BaseRun, path)
 	}
+}
+
+// The entries of a merge also end when a read of its inputs fails, and the section then continues after a restart.
+func TestNoCheckpointFollowsAnIncompletePage(t *testing.T) {
+	disk := vfs.NewMem()
+	storage := newTestStorage(t, disk, "")
+	storage.objectsPerCheckpoint = 1
+	errInputFailed := errors.New("an input has failed")
+	writeUntilCheckpoint := func(maxEntryCount int64) (entryCount int64, hasCheckpoint bool) {
+		writer, suffix := storage.newWriter(keyrun.Span{}, newFastPacer()), make([]byte, 900)
+		writer.inputHash[0] = 1
+		require.NoError(t, writer.removeCheckpoint())
+		_, err := writer.write(t.Context(), 1, func(writer *Writer) error {
+			return cmp.Or(writer.WriteSection(testSection, WholeKeys, func() *sortedrun.Entry {
+				if entryCount == maxEntryCount || writer.leafOutput.ordinal > 0 {
+					return nil
+				}
+				entryCount++
+				return &sortedrun.Entry{Key: append(encodeKey(entryCount), suffix...)}
+			}), errInputFailed)
+		})
+		require.ErrorIs(t, err, errInputFailed)
+		require.Equal(t, 1, writer.leafOutput.ordinal, "the last page completes an object")
+		_, err = disk.Stat(writer.getCheckpointPath())
+		return entryCount, err == nil
+	}
+	entryCount, hasCheckpoint := writeUntilCheckpoint(math.MaxInt64)
+	require.True(t, hasCheckpoint)
+	_, hasCheckpoint = writeUntilCheckpoint(entryCount - 1)
+	require.False(t, hasCheckpoint)
 }
 
 func FuzzCheckpoint(f *testing.F) {

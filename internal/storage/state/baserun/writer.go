@@ -212,7 +212,9 @@ func (writer *Writer) WriteSection(id keyrun.BaseSectionID, filtering Filtering,
 		} else if isPageEmpty {
 			writer.record = pageRecord{firstKey: append(writer.record.firstKey[:0], entry.Key...)}
 		}
-		isPageEmpty = writer.addEntry(entry) && writer.finishLeaf()
+		if isPageEmpty = writer.addEntry(entry) && writer.finishLeaf(); isPageEmpty && writer.isCheckpointDue() {
+			writer.err = writer.saveCheckpoint()
+		}
 	}
 	if writer.err == nil && writer.hasEntry {
 		writer.finishLeaf()
@@ -275,9 +277,6 @@ func (writer *Writer) finishPage() {
 	writer.buffer = record.append(writer.buffer[:0])
 	writer.appendToDirectory(writer.buffer)
 	writer.leaves.content, writer.leaves.count, writer.keyHashes = writer.leaves.content[:0], 0, writer.keyHashes[:0]
-	if output := &writer.leafOutput; output.builder == nil && output.ordinal%writer.storage.objectsPerCheckpoint == 0 && !writer.inputHash.IsZero() && writer.err == nil {
-		writer.err = writer.saveCheckpoint()
-	}
 	writer.pacer.PauseIfDue()
 }
 
