@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -269,6 +270,44 @@ func TestFalseWitnessesChangeNoResultAndNoBaseRun(t *testing.T) {
 	statetest.BuildBaseRuns(t, ledger.Store)
 	require.Greater(t, len(control.BaseRuns().ListBuilt()), runCount)
 	require.ElementsMatch(t, control.BaseRuns().ListBuilt(), ledger.Store.BaseRuns().ListBuilt())
+}
+
+func TestSupersededWitnessesChangeNoResult(t *testing.T) {
+	t.Parallel()
+	const rowCount, maxTableID = 20, 100
+	ledger, random := newWitnessLedger(t), rand.New(rand.NewPCG(5, 6))
+	var superseded []byte
+	// Each step repeats the earlier witnesses, and the last one exceeds witness.MaxBytes.
+	for step, kind := range []txbody.WriteKind{txbody.Update, txbody.DeferredDelete, txbody.DeferredDelete, txbody.Insert, txbody.Insert, txbody.Update, txbody.Update} {
+		var writes []txbody.Write
+		for id := int64(1); id < 2*rowCount; id += 2 { // These have no children.
+			writes = append(writes, map[txbody.WriteKind]txbody.Write{
+				txbody.Update:         updateItem(ledger.parent, id, ledger.getCode(id), fmt.Sprint("step", step)),
+				txbody.DeferredDelete: {Kind: kind, Key: encodeID(id)},
+				txbody.Insert:         insertItem(ledger.parent, id, ledger.getCode(id), ""),
+			}[kind])
+		}
+		transaction := replaytest.NewTransaction(2, ledger.NewBody(ledger.parent, writes...))
+		superseded = append(superseded, ledger.buildWitness(&transaction)...)
+		content, snapshot := slices.Clone(superseded), ledger.Store.Snapshot()
+		for id := range table.ID(maxTableID) {
+			for _, distance := range random.Perm(4 * rowCount) { // These include tombstones, and indexes beyond each table.
+				content = (&witness.Entry{ID: witness.NewVersionID(id, snapshot.VersionCount(id)+1-uint64(distance))}).Append(content)
+			}
+		}
+		if step == 6 {
+			content = append(content, make([]byte, witness.MaxBytes)...)
+		}
+		attachWitness(&transaction, content)
+		before := ledger.Store.GetWitnessCounts()
+		outcome := ledger.CommitTransaction(transaction).Outcome
+		require.Equal(t, step == 4, outcome.Code == proof.OutcomeDuplicateKey, "step=%d: %+v", step, outcome)
+		require.Equal(t, step < 6, ledger.Store.GetWitnessCounts().AcceptedEntries > before.AcceptedEntries, "step=%d", step)
+		ledger.CommitTransaction(proof.Transaction{Party: 1, Body: make([]byte, 1<<20)}) // This ends the base.
+		statetest.BuildBaseRuns(t, ledger.Store)
+		require.NoError(t, ledger.Store.Sync()) // The second sync point drops the index buffer with these rows.
+	}
+	ledger.replayElsewhere(false, 0)
 }
 
 // The generator makes malformed bodies, schema changes and jobs too.
