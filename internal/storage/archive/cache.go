@@ -4,11 +4,14 @@ import (
 	"errors"
 	"hash/maphash"
 	"sync"
+	"time"
 )
 
 const (
 	cacheShardCount    = 16
 	entryOverheadBytes = 160
+	// maxPrefetchWait bounds the wait for a prefetch, whose request has the long timeout of a sequential read.
+	maxPrefetchWait = time.Second
 )
 
 // errLoadAbandoned makes the callers that wait for a load start their own.
@@ -54,6 +57,8 @@ type cacheLoad struct {
 	done  chan struct{}
 	value []byte
 	err   error
+	// isPrefetch is set for a result of startLoad.
+	isPrefetch bool
 }
 
 func newByteCache(maxBytes int64) *byteCache {
@@ -156,8 +161,8 @@ func (cache *byteCache) clear() {
 	}
 }
 
-func (shard *cacheShard) addLoad(key frameKey) *cacheLoad {
-	load := &cacheLoad{key: key, done: make(chan struct{})}
+func (shard *cacheShard) addLoad(key frameKey, isPrefetch bool) *cacheLoad {
+	load := &cacheLoad{key: key, done: make(chan struct{}), isPrefetch: isPrefetch}
 	shard.loads[key] = load
 	return load
 }
@@ -169,7 +174,7 @@ func (cache *byteCache) startLoad(key frameKey) *cacheLoad {
 	if shard.entries[key] != nil || shard.loads[key] != nil {
 		return nil
 	}
-	return shard.addLoad(key)
+	return shard.addLoad(key, true)
 }
 
 func (cache *byteCache) finishLoad(load *cacheLoad, value []byte, err error) {
@@ -183,7 +188,7 @@ func (cache *byteCache) finishLoad(load *cacheLoad, value []byte, err error) {
 	close(load.done)
 }
 
-// load returns the cached value, the result of the running load, or else that of read.
+// load returns the cached value, the result of the running load, or else that of read. It also calls read after maxPrefetchWait.
 func (cache *byteCache) load(key frameKey, read func() ([]byte, error)) ([]byte, error) {
 	for {
 		shard := cache.lockShard(key)
@@ -193,12 +198,22 @@ func (cache *byteCache) load(key frameKey, read func() ([]byte, error)) ([]byte,
 		}
 		load, isRunning := shard.loads[key]
 		if !isRunning {
-			load = shard.addLoad(key)
+			load = shard.addLoad(key, false)
 		}
 		shard.mutex.Unlock()
 		if !isRunning {
 			value, err := read()
 			cache.finishLoad(load, value, err)
+		} else if load.isPrefetch {
+			select {
+			case <-load.done:
+			case <-time.After(maxPrefetchWait):
+				value, err := read()
+				if err == nil {
+					cache.put(key, value)
+				}
+				return value, err
+			}
 		}
 		<-load.done
 		if !errors.Is(load.err, errLoadAbandoned) {
