@@ -10,8 +10,6 @@ import (
 const (
 	cacheShardCount    = 16
 	entryOverheadBytes = 160
-	// maxPrefetchWait bounds the wait for a prefetch, whose request has the long timeout of a sequential read.
-	maxPrefetchWait = time.Second
 )
 
 // errLoadAbandoned makes the callers that wait for a load start their own.
@@ -188,8 +186,8 @@ func (cache *byteCache) finishLoad(load *cacheLoad, value []byte, err error) {
 	close(load.done)
 }
 
-// load returns the cached value, the result of the running load, or else that of read. It also calls read after maxPrefetchWait.
-func (cache *byteCache) load(key frameKey, read func() ([]byte, error)) ([]byte, error) {
+// load returns the cached value, the result of the running load, or else that of read. It also calls read after waiting prefetchTimeout for a prefetch.
+func (cache *byteCache) load(key frameKey, prefetchTimeout time.Duration, read func() ([]byte, error)) ([]byte, error) {
 	for {
 		shard := cache.lockShard(key)
 		if value, found := shard.useEntry(key); found {
@@ -207,7 +205,7 @@ func (cache *byteCache) load(key frameKey, read func() ([]byte, error)) ([]byte,
 		} else if load.isPrefetch {
 			select {
 			case <-load.done:
-			case <-time.After(maxPrefetchWait):
+			case <-time.After(prefetchTimeout):
 				value, err := read()
 				if err == nil {
 					cache.put(key, value)

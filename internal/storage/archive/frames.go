@@ -90,7 +90,7 @@ func (archive *Archive) readWithIndex(object *Object, frameCount int, read func(
 	key := frameKey{object.Name, 0}
 	for range 2 {
 		var index frameIndex
-		if index, err = archive.indexes.load(key, func() ([]byte, error) { return archive.fetchIndex(archive.lifetime, object) }); err != nil {
+		if index, err = archive.indexes.load(key, 0, func() ([]byte, error) { return archive.fetchIndex(archive.lifetime, object) }); err != nil {
 			return err
 		}
 		if index.countFrames() < frameCount {
@@ -181,7 +181,11 @@ func (archive *Archive) ForgetFrame(name ObjectName, frame int) {
 // ReadFrame returns the verified content of a frame, which is immutable. It caches the frame, and concurrent callers share
 // one request. It can wait for the network, so the caller must hold no lock that others need.
 func (archive *Archive) ReadFrame(object *Object, frame int) ([]byte, error) {
-	return archive.frames.load(frameKey{object.Name, frame}, func() (content []byte, err error) {
+	prefetchTimeout := minRepeatInterval // A prefetch has the long timeout of a sequential read.
+	if archive.getSuspendingError() != nil {
+		prefetchTimeout = 0
+	}
+	return archive.frames.load(frameKey{object.Name, frame}, prefetchTimeout, func() (content []byte, err error) {
 		err = archive.readWithIndex(object, frame+1, func(index frameIndex) (err error) {
 			stored := archive.fetchFrames(archive.lifetime, object, index, frame, frame+1, frameTimeout)
 			content, err = stored.decodeFrame(object, frame, nil)

@@ -38,6 +38,14 @@ func newMissingObjectError(name string) error { return fmt.Errorf("%w %s", ErrOb
 
 func isFramedObject(name string) bool { return strings.HasSuffix(name, framedSuffix) }
 
+// getSuspendingError returns the error with which remote reads now fail at once, or nil.
+func (archive *Archive) getSuspendingError() error {
+	if failure := archive.readFailure.Load(); failure != nil && !failure.isLimitedToObject.Load() {
+		return failure.err
+	}
+	return nil
+}
+
 // readRange returns fewer than length bytes if the object ends before.
 func (archive *Archive) readRange(ctx context.Context, name string, offset int64, length int, timeout time.Duration) ([]byte, error) {
 	if !archive.hasOnlyRemoteFrames.Load() || !isFramedObject(name) {
@@ -52,8 +60,8 @@ func (archive *Archive) readRange(ctx context.Context, name string, offset int64
 		return nil, newMissingObjectError(name)
 	}
 	start := time.Now()
-	if failure := archive.readFailure.Load(); failure != nil && !failure.isLimitedToObject.Load() {
-		return nil, failure.err
+	if err := archive.getSuspendingError(); err != nil {
+		return nil, err
 	}
 	if timeout == frameTimeout {
 		if err := archive.silence.beginRead(start); err != nil {
