@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,6 +39,20 @@ func (b *Benchmark) runQueryTasks(ctx context.Context, subject string, dsns []st
 		})
 	}
 	return tasks.Wait()
+}
+
+// shareQueryTasks is runQueryTasks for tasks that any node can run. A slow node takes fewer of them.
+func (b *Benchmark) shareQueryTasks(ctx context.Context, subject string, dsns []string, taskCount int, run func(index int, conn *sqlclient.Conn) error) error {
+	var nextIndex atomic.Int64
+	return b.runQueryTasks(ctx, subject, dsns, min(taskCount, parallelQueryCount), func(_ int, conn *sqlclient.Conn) error {
+		for index := int(nextIndex.Add(1) - 1); index < taskCount; index = int(nextIndex.Add(1) - 1) {
+			b.progress.Printf("reading %s: %d%%", subject, 100*index/taskCount)
+			if err := run(index, conn); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // listKeyRanges returns conditions that cover every possible key of table exactly once.
@@ -145,7 +160,7 @@ func (b *Benchmark) readContent(ctx context.Context, dsns []string) (content, er
 			})
 		}
 	}
-	err := b.runQueryTasks(ctx, "rows", dsns, len(tasks), func(index int, conn *sqlclient.Conn) error {
+	err := b.shareQueryTasks(ctx, "rows", dsns, len(tasks), func(index int, conn *sqlclient.Conn) error {
 		_, err := tasks[index](conn)
 		return err
 	})

@@ -96,7 +96,7 @@ func (b *Benchmark) queryBucket(conn *sqlclient.Conn, firstPosition proof.Positi
 
 func (b *Benchmark) compareReceiptsWithLedger(ctx context.Context, dsns []string) error {
 	firstPositions := slices.Sorted(maps.Keys(b.receipts.buckets))
-	return b.runQueryTasks(ctx, "the ledger", dsns, len(firstPositions), func(index int, conn *sqlclient.Conn) error {
+	return b.shareQueryTasks(ctx, "the ledger", dsns, len(firstPositions), func(index int, conn *sqlclient.Conn) error {
 		bucket := b.receipts.buckets[firstPositions[index]]
 		var actual rowSummary
 		err := b.queryBucket(conn, firstPositions[index], func(row *sqlclient.Row) {

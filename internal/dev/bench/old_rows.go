@@ -43,7 +43,7 @@ func (b *Benchmark) addOldRowChanges(ctx context.Context, dsns []string, actual 
 		if err != nil {
 			return err
 		}
-		err = b.runQueryTasks(ctx, "changes of old rows", dsns, len(sources), func(index int, conn *sqlclient.Conn) error {
+		err = b.shareQueryTasks(ctx, "changes of old rows", dsns, len(sources), func(index int, conn *sqlclient.Conn) error {
 			var decodingErr error
 			query := "SELECT quantity, status, ledger_old_row FROM " + sources[index] + " AND ledger_operation = 'update' AND id < ?"
 			_, err := conn.Query(query, func(row *sqlclient.Row) {
