@@ -581,6 +581,8 @@ func TestVersionScanReadsWholeObjects(t *testing.T) {
 		visitedCount++
 		return nil
 	}
+	// Without a latency, the scan would read hundreds of frames itself while a busy machine delays the prefetcher.
+	shared.readLatency.Store(int64(5 * time.Millisecond))
 	shared.readCount.Store(0)
 	require.NoError(t, scan.VisitRows(0, rowCount, 1, visitRow))
 	require.Equal(t, rowCount, visitedCount)
