@@ -31,7 +31,7 @@ func TestEmptyNodeWithAnAbandonedKeyFollowsARecoveryAfterLaterKeyChanges(t *test
 			c.stopNodes(syscall.SIGTERM, returning, "log1")
 			c.eraseDisk(returning)
 			c.startStaleNodes(running...)
-			followed := c.collectApprovals("farm-verifier", approvers, c.listRecoveryArguments(logNames...)...)
+			followed := c.approveRecoveryWithoutLog("farm-verifier", approvers, logNames...)
 			c.stopNodes(syscall.SIGTERM, "farm-verifier")
 			for _, name := range logNames {
 				c.rebuildLog(name, "farm-verifier", followed)

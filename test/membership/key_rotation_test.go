@@ -77,7 +77,7 @@ func TestErasedNodeWithAKeyThatWasRetiredAfterARecoveryIsRefused(t *testing.T) {
 	names := []string{firstReplica, erased, "farm-verifier", "mill-replica1", "mill-verifier"}
 	c.insertEvent(firstReplica, 1, names...)
 	c.stopNodes(syscall.SIGTERM, "log1")
-	c.recoverLog("new1", "farm-verifier", c.collectApprovals("farm-verifier", parties, c.listRecoveryArguments("new1")...), "mill-verifier")
+	c.recoverLog("new1", "farm-verifier", c.approveRecoveryWithoutLog("farm-verifier", parties, "new1"), "mill-verifier")
 	c.waitForEpoch(2, names...)
 	config := c.loadConfig(erased)
 	retiredKey := c.readFile(config.KeyFile)

@@ -2,6 +2,7 @@ package membership_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -32,6 +33,20 @@ func (c *consortium) listRecoveryArguments(logNames ...string) []string {
 		c.receiveGenesis(arguments[len(arguments)-1])
 	}
 	return arguments
+}
+
+// approveRecoveryWithoutLog is collectApprovals for a log that has stopped. Its last batch may have reached only some nodes,
+// so the proposal is refused until proposer has copied it from them.
+func (c *consortium) approveRecoveryWithoutLog(proposer string, approvers []string, logNames ...string) (copies []string) {
+	action := c.listRecoveryArguments(logNames...)
+	arguments := slices.Concat([]string{"proposal", "create"}, action, []string{"--config", c.getConfigPath(proposer), "--output", filepath.Join(c.t.TempDir(), "proposal.json")})
+	clustertest.WaitUntil(c.t, func() error {
+		if stderr := clustertest.RunCommand(c.t, "vinterdb", arguments...).Stderr; strings.Contains(stderr, "has saved batches") {
+			return errors.New(stderr)
+		}
+		return nil
+	})
+	return c.collectApprovals(proposer, approvers, action...)
 }
 
 func (c *consortium) rebuildLog(name, stoppedSource string, copies []string) {
