@@ -65,8 +65,10 @@ func (network *network) waitForLastReceipt(conn *sqlclient.Conn) *proof.Receipt 
 	require.NoError(network.t, err)
 	receipt, err := proof.ParseDocument[proof.Receipt]([]byte(content))
 	require.NoError(network.t, err)
+	height, err := conn.QueryInt("SELECT LEDGER_HEIGHT()") // A schema job ends above its receipt's height.
+	require.NoError(network.t, err)
 	for _, name := range append(cluster.ListNames(network.ListNodes(proof.RoleReplica)), verifierName) {
-		network.WaitForStatus(name, func(status httpapi.Status) bool { return status.Height >= receipt.Height })
+		network.WaitForStatus(name, func(status httpapi.Status) bool { return status.Height >= max(receipt.Height, proof.Height(height)) })
 	}
 	return receipt
 }
