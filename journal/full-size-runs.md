@@ -215,3 +215,5 @@ At 3add8b5d, on VMs with much steal time again: four steps of 20 s, whose checks
 ## With slow nodes judged against their siblings
 
 **Question.** Do leaving a slow follower, and comparing a node's delay with its siblings', bring the p99 of `--production` within 100 at any rate? Only real steal time shows that.
+
+**Second question.** That run showed three defects in withdrawals and in the choice of the stream. Without them, are the p99s of seconds gone at 35,000 and 50,000 tx/s?
