@@ -85,6 +85,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [join-from-a-base](join-from-a-base.md) | The inventory, and how a verifier or a new party joins without copying history |
 | | [cold-versions](cold-versions.md) | Versions in shared objects, the local limit, and what 2 billion rows still need |
 | | [base-runs](base-runs.md) | Index runs that every party builds alike |
+| | [large-state-run](large-state-run.md) | 489 million rows on two parties: the load, joins, transactions and proofs |
 | | [bulk-load](bulk-load.md) | What bounds a load, and what each change gained |
 | | [change-feed](change-feed.md) | The cost of a feed event |
 | | [change-lists](change-lists.md) | Proving changes across schema changes, renames and drops |

@@ -63,7 +63,9 @@ A replica node with an empty disk joined that state in 9.3 s: 2.9 s for the base
 - **The conflict window's preload had never read anything.** It skipped superseded versions, and a predecessor is always superseded.
 - **Sealing the ledger used one core** at the default level, about 3.3 µs per row, which would cap a load at 300,000 rows per second. It now uses the fastest level and up to four cores once the directory exceeds its target size.
 
-## What 2 billion rows still need
+## What 2 billion rows still needed
+
+[A later run](large-state-run.md) has what was built from this list, and what remains.
 
 | Need | Why |
 |---|---|

@@ -204,16 +204,51 @@ At 3add8b5d, on VMs with much steal time again: four steps of 20 s, whose checks
 - **The run at 50,000 tx/s has no report.** One replica VM had 3.3 cores of steal time and replayed at under a third of the rate. It had not caught up two minutes after the load, and the benchmark then ended without its figures.
   All 120 workers waited for every replica node, and their TLS handshakes took some of that VM's time. They now wait for a majority, and only the check `convergence` for all. By the workers' progress lines, they committed about 49,000 tx/s, and the median machine's typical second had a p99 of 151.
 
-### What stands in the way
+## With slow nodes judged against their siblings
+
+**Questions.** Do leaving a slow follower, and comparing a node's delay with its siblings', bring the p99 of `--production` within 100 at any rate? The first run, at 19178210, showed
+[three defects](slow-machines.md). Without them, are the p99s of seconds gone at 35,000 and 50,000 tx/s? The second run was at 0fabfc1b.
+
+Each had four steps of 25 s, and all checks passed. **No rate met the target.** The second run's VMs had a quarter to a tenth of the steal time, so the difference does not isolate the fixes.
+
+| Offered tx/s | First: committed | p50 | p99 | Floor | Median replica VM's steal | Second: committed | p50 | p99 | Floor | Steal |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 10,000 | 10,007 | 57 | 195 | 38, 71 | 0.66 | 9,993 | 48 | 109 | 34, 53 | 0.15 |
+| 20,000 | 19,969 | 60 | 216 | 40, 73 | 0.67 | 19,991 | 57 | 181 | 39, 88 | 0.18 |
+| 35,000 | 34,741 | 68 | 2,376 | 42, 81 | 0.73 | 34,917 | 59 | 203 | 34, 55 | 0.08 |
+| 50,000 | 45,524 | 126 | 10,158 | 47, 107 | 0.87 | 49,967 | 74 | 2,130 | 36, 67 | 0.07 |
+
+| Second run: phase, mean per machine | 10,000 tx/s: half of the machines | 90% | Last | 50,000 tx/s: half | 90% | Last |
+|---|--:|--:|--:|--:|--:|--:|
+| `queue` | 0.7 | 2.8 | 6.2 | 5.3 | 5.5 | 6.2 |
+| `submit` | 3.0 | 3.4 | 6.4 | 3.9 | 5.0 | 6.7 |
+| `distribute` and `replicate` | 3.7 | 4.0 | 5.0 | 6.3 | 7.5 | 11.1 |
+| `send`, `deliver` and `relay` | 2.1 | 3.4 | 9.3 | 5.0 | 8.6 | 17.8 |
+| `propagate` | 30.6 | 40.4 | 43.7 | 31.0 | 40.2 | 42.2 |
+| `replay` | 1.0 | 1.4 | 5.6 | 7.3 | 21.2 | 235 |
+| `siblings` | 1.7 | 4.9 | 6.9 | 4.4 | 11.3 | 19.8 |
+| Whole transaction, p50 | 46 | 59 | 80 | 68 | 89 | 412 |
+| Whole transaction, p99 | 70 | 174 | 1,311 | 150 | 436 | 2,556 |
+
+| Second run at 50,000 tx/s, median machine | Cores computing | In the kernel | Other processes | Steal (highest) | Share of time with a task waiting for a core | For the disk | Sent, MB/s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Log leader | 1.17 | 0.71 | 1.78 | 0.38 | 27% | 5% | 97 |
+| Log follower | 0.91 | 0.60 | 1.29 | 0.22 (0.23) | 13% | 5% | 156 |
+| Busiest party's replica node | 2.51 | 0.78 | 1.90 | 0.06 (1.93) | 20% | 1% | 12 |
+| Other replica node | 1.60 | 0.49 | 0.61 | 0.07 (2.95) | 26% | 2% | 0.2 |
+| Verifier | 1.49 | 0.41 | 0.26 | 0.03 (1.43) | 18% | 2% | 0.2 |
+
+- **At 10,000 tx/s, 26 of the 40 parties had a p99 within 100**, and the busiest had 73. Five of the eight last machines had 0.95 cores of steal time or more, and two more had such a sibling.
+- **At 20,000 tx/s the log's followers had 2.1 cores of steal time**, and the floor's p99 rose to 88 with it. That raised the p99 of every party.
+- **At 50,000 tx/s the busiest party had a p99 of 2,408, and the median party 172.** One of its three VMs had 1.9 cores of steal time. The other two nodes took its clients, at 3.3 to 3.5 of their 4 cores.
+  So that party has no spare node at this rate.
+- **In the first run, whole parties had slow VMs**, probably because VMs that start together share a host. Three nodes with over 2 cores of steal time could not replay 35,000 tx/s.
+
+## What stands in the way
 
 | Obstacle | Measurement | Next idea |
 |---|---|---|
-| Machines with steal time, at any rate | A p99 of 176 at 10,000 tx/s. On the VMs with the least steal time, it was 140 at 40,000, with BBR at half of the parties | Keep a slow node out of the relay and the siblings' wait from its first slow second, and for longer |
-| The busiest party's cores | 3.0 to 3.6 of 4 at 50,000 tx/s on slow VMs | [Replay](production-replay-profiles.md) and the [origin](origin-cost.md) both have flat profiles now |
-| The slowest verifier | Its lag exceeds 2 s from 40,000 tx/s on, while a quorum's stays at 0.4 s | Less work for a lagging node |
-
-## With slow nodes judged against their siblings
-
-**Question.** Do leaving a slow follower, and comparing a node's delay with its siblings', bring the p99 of `--production` within 100 at any rate? Only real steal time shows that.
-
-**Second question.** That run showed three defects in withdrawals and in the choice of the stream. Without them, are the p99s of seconds gone at 35,000 and 50,000 tx/s?
+| The busiest party's cores | A node needs 67 to 69 µs per transaction of the network at 50,000 tx/s, against 42 at the others. The [whole budget](process-budget.md) has no part above about 5% that we can remove | Send `COMMIT` with the last statement. Fewer, larger batches while a node is busy |
+| Load generators on VMs with steal time | In the first run, their median p99 at 10,000 tx/s was 216, against 76 on the others, also after their clients had moved | None in the database |
+| Replay's latency once a node is half busy | `replay` and `siblings` take 2.7 at 10,000 tx/s and 11.7 at 50,000, and `queue` 5.3. The median machine's p99 is then 150 | |
+| The slowest verifier | Its lag exceeds 2 s from 35,000 tx/s on, while a quorum's stays at 0.4 s | Less work for a lagging node |
