@@ -40,8 +40,9 @@ type monitoredFile struct {
 
 func (monitor *diskMonitor) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := monitor.FS.Open(name, options...)
-	if err != nil {
-		return nil, err
+	// Only a lack of CPU time slows a read from memory.
+	if _, isInMemory := monitor.FS.(*vfs.MemFS); err != nil || isInMemory {
+		return file, err
 	}
 	return monitoredFile{file, monitor}, nil
 }

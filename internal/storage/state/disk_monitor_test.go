@@ -43,3 +43,14 @@ func TestSlowReadsFromThePageCacheDoNotMakeTheDiskSlow(t *testing.T) {
 	}
 	require.True(t, monitor.isSlow(), "the page cache has answered none of those reads in full")
 }
+
+func TestReadsFromMemoryAreNotTimed(t *testing.T) {
+	monitor := &diskMonitor{FS: vfs.NewMem()}
+	created, err := monitor.Create("file", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	require.NoError(t, created.Close())
+	opened, err := monitor.Open("file")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, opened.Close()) }()
+	require.IsNotType(t, monitoredFile{}, opened)
+}
