@@ -8,7 +8,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 |---|---|---|
 | Whole system | [baseline](baseline.md) | The first working version and its cost |
 | | [version-1-figures](version-1-figures.md) | All figures of the last release of format version 1 |
-| | [earlier-figures](earlier-figures.md) | The main job on releases 0.3.0 and 0.4.0 |
+| | [earlier-figures](earlier-figures.md) | All figures of releases 0.3.0 and 0.4.0 |
 | | [release-comparison](release-comparison.md) | What became slower than that release, and runs beside MariaDB and MySQL |
 | | [end-to-end-throughput](end-to-end-throughput.md) | What limits one party's throughput |
 | | [consortium-scale](consortium-scale.md) | Running forty parties |

@@ -1,6 +1,6 @@
 # Specifying format version 4
 
-[The specification](../docs/format-4/README.md) precedes the code of attachments, confidential columns, trust anchors and bases, because they share one activation and touch the same structures.
+The specification, now part of [the reference](../docs/reference/formats.md), preceded the code of attachments, confidential columns, trust anchors and bases, because they share one activation and touch the same structures.
 These choices were reasoned, not measured, except where they cite [cold-state](cold-state.md).
 
 | Question | Rejected | Chosen |

@@ -89,7 +89,7 @@ those were 21% over all statements.
 
 At 1bad7f4 replay took 27 to 31 µs, and the profile was flat: no function had over 6%. Most of it waits for memory, and on these VMs even a prefetch instruction
 stalls, probably on its address translation. The table has µs per transaction of the affected functions, from single profiles with 3 transactions per signature.
-Machines and load differ between the two sides by up to 30%, so only larger changes mean much. [Performance](../docs/reference/performance.md#replay) has the totals.
+Machines and load differ between the two sides by up to 30%, so only larger changes mean much. [Performance](earlier-figures.md#replay) has the totals.
 
 | Change | Function | Before | After | Machine |
 |---|---|--:|--:|---|

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures one role at one row count for docs/reference/capacity.md, and writes three reports of replaybench.
+# Measures one role at one row count, as in journal/earlier-figures.md, and writes three reports of replaybench.
 set -euo pipefail
 
 if [[ $# -lt 4 || ! $3 =~ ^(replica|verifier)$ ]]; then
