@@ -8,6 +8,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/txn"
 )
 
 // countingConn counts the statements that a pooled connection sends.
@@ -27,7 +30,7 @@ func (conn countingConn) QueryContext(ctx context.Context, query string, argumen
 }
 
 func TestKeyAndBeginNeedNoRoundTripIfTheNodeAppliesHints(t *testing.T) {
-	for supportsHints, expectedCounts := range map[bool][2]int64{true: {1, 3}, false: {2, 5}} {
+	for supportsHints, expectedCounts := range map[bool][3]int64{true: {1, 3, 2}, false: {2, 5, 5}} {
 		f, ctx := newFixture(t, 1), t.Context()
 		var count atomic.Int64
 		pooled, err := f.writePool.Conn(ctx)
@@ -52,7 +55,13 @@ func TestKeyAndBeginNeedNoRoundTripIfTheNodeAppliesHints(t *testing.T) {
 		_, err = f.RunTransaction(ctx, runIncrement)
 		require.NoError(t, err)
 		require.Equal(t, expectedCounts[1], count.Swap(0))
-		f.requireCounter(2)
+		result, err := f.RunTransaction(ctx, func(transaction *Transaction) error {
+			return errors.Join(transaction.ExecLater(ctx, increment), transaction.ExecLater(ctx, "UPDATE counters SET n = n * ?", 10))
+		})
+		require.NoError(t, err)
+		require.NotNil(t, result.Receipt)
+		require.Equal(t, expectedCounts[2], count.Swap(0))
+		f.requireCounter(30)
 	}
 }
 
@@ -79,4 +88,53 @@ func TestEmptyTransactionIgnoresAnEarlierKeyOfItsConnection(t *testing.T) {
 	result, err := f.RunTransaction(ctx, func(*Transaction) error { return nil })
 	require.NoError(t, err)
 	require.Nil(t, result.Receipt)
+}
+
+func TestFailureOfAQueuedWriteCommitsNothing(t *testing.T) {
+	const duplicate = "INSERT INTO counters VALUES (1, 0)"
+	f, ctx := newFixture(t, 1), t.Context()
+	for _, statements := range [][]string{{duplicate}, {increment, duplicate}, {increment, "/* trace */ " + duplicate}, {duplicate, increment}} {
+		_, err := f.RunTransaction(ctx, func(transaction *Transaction) error {
+			for _, statement := range statements {
+				_ = transaction.ExecLater(ctx, statement) // Ignoring the error must not commit the other writes.
+			}
+			return nil
+		})
+		require.EqualValues(t, 1062, sqlclient.GetErrorNumber(err), statements)
+		result, err := f.RunTransaction(ctx, func(*Transaction) error { return nil })
+		require.NoError(t, err)
+		require.Nil(t, result.Receipt, "the connection has no open transaction")
+		f.requireCounter(0)
+	}
+}
+
+func TestQueuedWriteCommitsOnceAndOnlyIfTheFunctionSucceeds(t *testing.T) {
+	f, ctx, errCanceled := newFixture(t, 1), t.Context(), errors.New("canceled")
+	_, err := f.RunTransaction(ctx, func(transaction *Transaction) error {
+		return errors.Join(transaction.ExecLater(ctx, increment), errCanceled)
+	})
+	require.ErrorIs(t, err, errCanceled)
+	f.requireCounter(0)
+	for index, failure := range []error{txn.ErrOverloaded, &txn.UnknownOutcomeError{}} {
+		f.servers[0].FencesLookedUpKeys.Store(true)
+		f.interceptNextCommit(func() error { return failure })
+		attemptCount := 0
+		_, err = f.RunTransaction(ctx, func(transaction *Transaction) error {
+			attemptCount++
+			return transaction.ExecLater(ctx, increment)
+		})
+		require.NoError(t, err)
+		require.Equal(t, 2, attemptCount)
+		f.requireCounter(index + 1)
+	}
+}
+
+func TestQueryReadsTheQueuedWrite(t *testing.T) {
+	f, ctx, actual := newFixture(t, 1), t.Context(), 0
+	_, err := f.RunTransaction(ctx, func(transaction *Transaction) error {
+		return errors.Join(transaction.ExecLater(ctx, increment), transaction.QueryRow(ctx, "SELECT n FROM counters").Scan(&actual))
+	})
+	require.NoError(t, err)
+	require.Equal(t, 1, actual)
+	f.requireCounter(1)
 }

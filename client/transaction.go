@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"database/sql/driver"
@@ -21,9 +22,16 @@ type Transaction struct {
 	hints sqlclient.Hints
 	// lastRows is the previous statement's result, if it was a query.
 	lastRows *Rows
+	// queued is nil, or the write of ExecLater that has not been sent.
+	queued *queuedWrite
 	// failure is the error that ended the transaction. Later statements return it, because the
 	// server would commit each of them separately.
 	failure error
+}
+
+type queuedWrite struct {
+	query     string
+	arguments []any
 }
 
 // RunTransaction calls run in a transaction, and commits if run returns nil. After a conflict or
@@ -46,19 +54,27 @@ func (c *Client) RunTransactionWithKey(ctx context.Context, key string, run func
 // newTransactionAttempt returns a function that calls run in a transaction and commits it.
 func newTransactionAttempt(ctx context.Context, run func(*Transaction) error) writeAttempt {
 	return func(conn session, hintedKey string) (Result, error) {
-		if err := conn.runStatements(ctx, hintedKey, run); err != nil {
+		last, err := conn.runStatements(ctx, hintedKey, run)
+		if err != nil {
 			return Result{}, err
 		}
-		result, err := conn.sendCommit(ctx, "COMMIT")
-		if err != nil {
-			conn.rollBack(ctx) // The driver does not send COMMIT if ctx has already ended.
+		result, err := conn.sendCommit(ctx, last.query, last.arguments...)
+		if err == nil {
+			return result, nil
+		} else if last.query != commitStatement && !errors.As(err, new(*UnknownOutcomeError)) {
+			err = cmp.Or(conn.rejectStaleFailure(ctx, err), err)
 		}
-		return result, err
+		if !sqlclient.IsShed(err) {
+			conn.rollBack(ctx) // A write that fails does not commit, and the driver sends nothing if ctx has already ended.
+		}
+		return Result{}, err
 	}
 }
 
-// runStatements leaves a transaction open only if it returns nil.
-func (s session) runStatements(ctx context.Context, hintedKey string, run func(*Transaction) error) error {
+const commitStatement = "COMMIT"
+
+// runStatements returns the statement that commits the transaction. It leaves that open only if it succeeds.
+func (s session) runStatements(ctx context.Context, hintedKey string, run func(*Transaction) error) (last queuedWrite, err error) {
 	transaction, hasSucceeded := &Transaction{session: s, hints: sqlclient.Hints{Key: hintedKey, StartsTransaction: true}}, false
 	defer func() {
 		if !hasSucceeded { // also after a panic in run
@@ -67,14 +83,25 @@ func (s session) runStatements(ctx context.Context, hintedKey string, run func(*
 			}
 		}
 	}()
-	err := run(transaction)
+	err = run(transaction)
 	if failure := transaction.finishStatement(); failure != nil {
-		return failure
+		return last, failure
 	} else if err == nil {
-		_, err = transaction.startStatement(ctx, "COMMIT")
+		last, err = transaction.startCommit(ctx)
 	}
 	hasSucceeded = err == nil
-	return err
+	return last, err
+}
+
+// startCommit returns COMMIT, or the queued write with a hint that replaces it.
+func (t *Transaction) startCommit(ctx context.Context) (queuedWrite, error) {
+	if t.queued != nil {
+		if text := t.hints.ApplyWithCommit(t.queued.query, t.session.supportsHints); text != "" {
+			return queuedWrite{text, t.queued.arguments}, nil
+		}
+	}
+	_, err := t.startStatement(ctx, commitStatement)
+	return queuedWrite{query: commitStatement}, err
 }
 
 // rollBack discards the connection if necessary, so that no open transaction returns to the pool.
@@ -84,11 +111,21 @@ func (s session) rollBack(ctx context.Context) {
 	}
 }
 
-// startStatement returns the text to send for query. It refuses to close an unread result, which would silently end the caller's loop over it.
-func (t *Transaction) startStatement(ctx context.Context, query string) (text string, err error) {
+// finishEarlierStatements refuses to close an unread result, which would silently end the caller's loop over it.
+func (t *Transaction) finishEarlierStatements(ctx context.Context) error {
 	if t.lastRows != nil && !t.lastRows.isClosed {
-		return "", errors.New("the result of the transaction's previous query is still open")
-	} else if err := t.finishStatement(); err != nil {
+		return errors.New("the result of the transaction's previous query is still open")
+	} else if queued := t.queued; queued != nil {
+		t.queued = nil
+		_, err := t.Exec(ctx, queued.query, queued.arguments...)
+		t.failure = cmp.Or(t.failure, err)
+	}
+	return t.finishStatement()
+}
+
+// startStatement returns the text to send for query.
+func (t *Transaction) startStatement(ctx context.Context, query string) (text string, err error) {
+	if err := t.finishEarlierStatements(ctx); err != nil {
 		return "", err
 	}
 	text, isApplied, err := t.session.applyHints(ctx, t.hints, query)
@@ -141,6 +178,17 @@ func (t *Transaction) Exec(ctx context.Context, query string, arguments ...any) 
 		t.failure = err
 	}
 	return result, err
+}
+
+// ExecLater is Exec for a write whose result the caller does not need, and whose error ends the transaction. It sends the write before the
+// next statement, or else together with the commit, which saves a round trip. The arguments must not change until then.
+// The returned error is that of an earlier statement.
+func (t *Transaction) ExecLater(ctx context.Context, query string, arguments ...any) error {
+	err := t.finishEarlierStatements(ctx)
+	if err == nil {
+		t.queued = &queuedWrite{query, arguments}
+	}
+	return err
 }
 
 // Query runs a query. Close the result or read it to its end before the next statement.

@@ -55,6 +55,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&options.RetryRefusals, "retry-refusals", false, "open loop: retry after error 1637, instead of counting the operation as refused")
 	flags.DurationVar(&options.Timeout, "timeout", options.Timeout, "limit for each reply, and for retrying one transaction")
 	flags.BoolVar(&options.UseTextProtocol, "text-protocol", false, "send statements as text instead of preparing them")
+	flags.BoolVar(&options.AvoidHints, "no-hints", false, "send the idempotency key, BEGIN and COMMIT as statements of their own")
 	flags.IntVar(&options.ReceiptSampleSize, "receipt-sample", options.ReceiptSampleSize, "most receipts whose proofs are verified")
 	flags.BoolVar(&options.VerifyAllReceipts, "verify-all-receipts", false, "verify every receipt on arrival, not only a sample after the run")
 	flags.BoolVar(&options.AllowDownNodes, "allow-down-nodes", false, "check only the nodes that are reachable after the run")

@@ -87,9 +87,9 @@ func TestBenchChecksFindInjectedViolations(t *testing.T) {
 	t.Parallel()
 	network := clustertest.Start(t, cluster.Options{Topology: clustertest.SmallTopology})
 	options := newBenchOptions()
-	options.Rates = []int{300}
+	options.Rates, options.AvoidHints = []int{300}, true
 	runBenchmark(t, &network.Manifest, options)
-	options.ReuseData, options.UseTextProtocol = true, true
+	options.ReuseData, options.UseTextProtocol, options.AvoidHints = true, true, false
 	benchmark := runBenchmark(t, &network.Manifest, options)
 
 	conn := network.Dial("party2-replica1", sqlclient.Options{})

@@ -26,6 +26,8 @@ type Options struct {
 	Timeout time.Duration
 	// UseTextProtocol interpolates arguments in the client instead of preparing statements.
 	UseTextProtocol bool
+	// AvoidHints sends SET idempotency_key, BEGIN and COMMIT as statements of their own, also to a server that applies hints.
+	AvoidHints bool
 	// RequestReceipts makes Commit return receipts. Only VinterDB supports it.
 	RequestReceipts bool
 	// CloseWithContext closes the socket when Dial's context ends, which fails a statement in progress.

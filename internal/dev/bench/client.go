@@ -58,7 +58,7 @@ func (c *client) connect(ctx context.Context) (err error) {
 		c.task.runBlocking(func() {
 			c.conn, err = sqlclient.Dial(ctx, dsns[c.dsnIndex], sqlclient.Options{
 				Timeout: options.Timeout, UseTextProtocol: options.UseTextProtocol, RequestReceipts: c.benchmark.receipts != nil,
-				WrapSocket: c.task.wrapSocket,
+				AvoidHints: options.AvoidHints, WrapSocket: c.task.wrapSocket,
 			})
 		})
 	}
@@ -202,12 +202,12 @@ func (c *client) runOperation(ctx context.Context, kind operationKind, intendedS
 	return result.isSuccessful, nil
 }
 
-// beginTransaction lets the next statement start the transaction and carry its key, as the Go client does.
 // isArchiveOutage reports whether retrying err would occupy the client, while its node still serves other rows. The error number is that of a stale node.
 func isArchiveOutage(err error) bool {
 	return sqlclient.ClassifyError(err) == sqlclient.Unavailable && strings.Contains(err.Error(), archive.ErrUnavailable.Error())
 }
 
+// beginTransaction lets the next statement start the transaction and carry its key, as the Go client does.
 func (c *client) beginTransaction() error {
 	err := c.conn.SetHints(sqlclient.Hints{Key: c.idempotencyKey, StartsTransaction: true})
 	c.isInTransaction = err == nil
@@ -226,17 +226,31 @@ func (c *client) rollBack() {
 // commit runs COMMIT or an autocommit write, and enters the result in the model and the receipt log.
 func (c *client) commit(e effect, query string, arguments ...driver.Value) error {
 	affectedRows, receipt, err := c.conn.Commit(query, arguments...)
+	if err == nil && !c.isInTransaction {
+		if err := checkAffectedRows(query, affectedRows); err != nil {
+			return err
+		}
+	}
+	return c.recordCommit(e, query, receipt, err)
+}
+
+// commitAfter is commit for the last write of a transaction, which must change one row. It carries COMMIT, as the Go client's ExecLater does.
+func (c *client) commitAfter(e effect, query string, arguments ...driver.Value) error {
+	affectedRows, receipt, err := c.conn.CommitAfter(query, arguments...)
+	if err == nil && affectedRows != 1 {
+		return fmt.Errorf("%s: %w: expected 1 affected row, actual %d", query, sqlclient.ErrUnexpectedResult, affectedRows)
+	}
+	return c.recordCommit(e, query, receipt, err)
+}
+
+// recordCommit takes the receipt or the error of query.
+func (c *client) recordCommit(e effect, query string, receipt []byte, err error) error {
 	if err != nil {
 		if class := sqlclient.ClassifyError(err); class == sqlclient.UnknownOutcome || class == sqlclient.ConnectionLost {
 			c.isOutcomeUnknown = true
 			c.benchmark.model.addUnknownEffect(&e)
 		}
 		return err
-	}
-	if !c.isInTransaction {
-		if err := checkAffectedRows(query, affectedRows); err != nil {
-			return err
-		}
 	}
 	c.isInTransaction = false
 	var position proof.Position

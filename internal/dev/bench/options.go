@@ -57,6 +57,8 @@ type Options struct {
 	// Timeout limits each wait for a reply, and the time after which a transaction is not tried again.
 	Timeout         time.Duration
 	UseTextProtocol bool
+	// AvoidHints is sqlclient.Options.AvoidHints.
+	AvoidHints bool
 	// RetryRefusals makes an open loop retry after error 1637, as a closed loop does. The offered load then exceeds the rate.
 	RetryRefusals bool
 	// Throttles makes an open loop without RetryRefusals refuse its excess itself, as the Go client does.

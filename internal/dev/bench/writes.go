@@ -224,10 +224,7 @@ type pooledID struct {
 
 // insertAndCommit ends a transaction with the insert of c.values.
 func (c *client) insertAndCommit(table tableID, results ...pooledID) error {
-	if err := c.writeRow(c.tables[table].insertOne, c.values...); err != nil {
-		return err
-	}
-	if err := c.commit(c.describeInsert(table), "COMMIT"); err != nil {
+	if err := c.commitAfter(c.describeInsert(table), c.tables[table].insertOne, c.values...); err != nil {
 		return err
 	}
 	for _, result := range results {
@@ -344,12 +341,10 @@ func (c *client) settleContract(contractID int64) error {
 	if changes[0].accountID > changes[1].accountID { // Ascending keys avoid deadlocks on a peer that locks rows.
 		changes[0], changes[1] = changes[1], changes[0]
 	}
-	for _, change := range changes {
-		// Without the cast, MySQL adds a text argument as a floating-point number.
-		const query = "UPDATE bench_accounts SET balance = balance + CAST(? AS DECIMAL(18,2)) WHERE id = ?"
-		if err := c.writeRow(query, sqlclient.FormatCents(change.cents), change.accountID); err != nil {
-			return err
-		}
+	// Without the cast, MySQL adds a text argument as a floating-point number.
+	const query = "UPDATE bench_accounts SET balance = balance + CAST(? AS DECIMAL(18,2)) WHERE id = ?"
+	if err := c.writeRow(query, sqlclient.FormatCents(changes[0].cents), changes[0].accountID); err != nil {
+		return err
 	}
-	return c.commit(payment, "COMMIT")
+	return c.commitAfter(payment, query, sqlclient.FormatCents(changes[1].cents), changes[1].accountID)
 }

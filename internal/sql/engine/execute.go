@@ -41,7 +41,9 @@ func (execution *execution) executeStatement(cached *statement) error {
 	case *ast.Execute:
 		return execution.executeNamedStatement(tree)
 	case *ast.Insert, *ast.Update, *ast.Delete, *ast.Load:
-		result, err = execution.executeRowWrite(cached)
+		if result, err = execution.executeRowWrite(cached); err == nil && execution.commitsTransaction {
+			err = session.commitAfterWrite()
+		}
 	case *ast.DDL, *ast.AlterTable, *ast.DBDDL:
 		result, err = execution.executeSchemaStatement(cached)
 	case *ast.Set:

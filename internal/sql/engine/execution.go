@@ -34,6 +34,8 @@ type execution struct {
 	write       dml.Execution
 	// temporaryTarget is nil unless the statement writes temporary tables.
 	temporaryTarget *temporary.Store
+	// commitsTransaction is set by the hint parse.HintCommitTransaction.
+	commitsTransaction bool
 	// hasTemporaryParameters says that EXECUTE passes a variable with userVariable.isFromTemporaryTable.
 	hasTemporaryParameters bool
 
@@ -100,7 +102,7 @@ func (execution *execution) release() {
 		return
 	}
 	execution.template.Reset()
-	execution.text, execution.savedVariables = "", nil
+	execution.text, execution.savedVariables, execution.commitsTransaction = "", nil, false
 	if execution.write.Session != nil {
 		execution.write.Reset()
 	}

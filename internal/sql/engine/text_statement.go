@@ -36,6 +36,7 @@ func (session *Session) executeFirstStatement(text string) (remainder string, er
 	}
 	execution, cache := session.acquireExecution(), &session.engine.statements
 	defer execution.release()
+	execution.commitsTransaction = hints.CommitsTransaction
 	if scanned := &execution.template; scanned.Scan(text, session.ParserOptions) && scanned.TransactionHintCount == hints.CountComments() &&
 		(scanned.Remainder == "" || session.conn.AllowsMultiStatements()) {
 		cached := cache.loadStatement(session.Context(), session.newStatementKey(table.NewBytes(scanned.Text).Text()))

@@ -27,6 +27,7 @@ func (execution *execution) applyPreparedHints(hints *parse.TransactionHints) er
 	if hints.CountComments() == 0 {
 		return nil
 	}
+	execution.commitsTransaction = hints.CommitsTransaction
 	key := table.NewString(hints.Key)
 	if parameters := execution.template.Parameters; hints.HasPlaceholder {
 		if len(parameters) == 0 {
@@ -58,6 +59,20 @@ func (session *Session) applyHints(hints *parse.TransactionHints, key table.Valu
 		err = session.setVariable(variable.IdempotencyKey, key) // It refuses the value as SET does.
 	}
 	session.requests.idempotency.endsWithTransaction = true
+	return err
+}
+
+// commitAfterWrite is COMMIT as the last part of a write that has succeeded. The client gets the warnings of both.
+func (session *Session) commitAfterWrite() error {
+	if !session.isInTransaction() {
+		return nil
+	}
+	writeWarnings := session.warnings
+	session.warnings = nil // A retry of the transaction clears them.
+	err := session.Commit()
+	if writeWarnings != nil {
+		session.warnings = append(writeWarnings, session.warnings...)
+	}
 	return err
 }
 

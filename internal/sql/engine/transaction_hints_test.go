@@ -12,7 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const hintedIncrement = " orders SET amount = amount + 1 WHERE id = 1"
+const hintedIncrement, commitHint = " orders SET amount = amount + 1 WHERE id = 1", "/*+ COMMIT_TRANSACTION() */"
 
 func (client *client) runStatements(statements ...string) string {
 	results := make([]string, len(statements))
@@ -33,6 +33,10 @@ func TestHintedKeyIsTheSameRequestAsAnAssignedOne(t *testing.T) {
 		{[]string{"START TRANSACTION " + hint, "UPDATE " + hint + hintedIncrement, "COMMIT"}, []string{"BEGIN", update, "COMMIT"}},
 		{[]string{"SET autocommit = 0", "UPDATE " + hint + hintedIncrement, "COMMIT"}, []string{"BEGIN", update, "COMMIT"}},
 		{[]string{"DO /*+ START_TRANSACTION() IDEMPOTENCY_KEY('it''s') */ 0", update, "COMMIT"}, []string{"BEGIN", update, "COMMIT"}},
+		{[]string{"UPDATE /*+ START_TRANSACTION() IDEMPOTENCY_KEY('it''s') commit_transaction() */" + hintedIncrement}, []string{"BEGIN", update, "COMMIT"}},
+		{[]string{"BEGIN " + hint, "UPDATE " + commitHint + hintedIncrement}, []string{"BEGIN", update, "COMMIT"}},
+		{[]string{"SET autocommit = 0", "UPDATE /*+ COMMIT_TRANSACTION() IDEMPOTENCY_KEY('it''s') */" + hintedIncrement}, []string{"BEGIN", update, "COMMIT"}},
+		{[]string{"UPDATE /*+ COMMIT_TRANSACTION() IDEMPOTENCY_KEY('it''s') */" + hintedIncrement}, []string{update}},
 		{[]string{"PREPARE s FROM \"UPDATE /*+ IDEMPOTENCY_KEY(?) */" + hintedIncrement + "\"", "SET @k = 'it''s'", "EXECUTE s USING @k"}, []string{update}},
 	} {
 		_, observer := connectOrderClient(t, proof.FormatVersion)
@@ -79,6 +83,8 @@ func TestHintThatWouldBeIgnoredIsRefused(t *testing.T) {
 		"UPDATE /*+ IDEMPOTENCY_KEY('a') IDEMPOTENCY_KEY('b') */" + hintedIncrement, "UPDATE /*+ IDEMPOTENCY_KEY(k) */" + hintedIncrement,
 		"UPDATE /*+ IDEMPOTENCY_KEY('a*/b') */" + hintedIncrement, "UPDATE /*+ IDEMPOTENCY_KEY(?) */" + hintedIncrement, "UPDATE /*+ IDEMPOTENCY_KEYS('a') */" + hintedIncrement,
 		"SELECT " + hint + " 1", "COMMIT " + hint, "BATCH LIMIT 1 " + hint + " DELETE FROM orders", "BATCH LIMIT 1 DELETE " + hint + " FROM orders",
+		"UPDATE" + hintedIncrement + commitHint, "UPDATE /*+ COMMIT_TRANSACTION */" + hintedIncrement, "SELECT /*+ START_TRANSACTION() COMMIT_TRANSACTION() */ 1", "BEGIN " + commitHint,
+		"DROP " + commitHint + " TABLE orders", "LOAD " + commitHint + " DATA LOCAL INFILE 'f' INTO TABLE orders",
 		"DROP /*+ START_TRANSACTION() */ TABLE orders", "PREPARE s FROM \"DELETE FROM orders " + hint + "\"",
 	} {
 		assert.Equal(t, "error 1064", client.connectClient("").runStatement(text), text)
@@ -117,9 +123,41 @@ func TestTransactionStartsEvenIfItsFirstStatementFails(t *testing.T) {
 }
 
 func TestHintedWriteThatMayPrecedeAFenceDoesNotCommit(t *testing.T) {
-	const update = "UPDATE /*+ IDEMPOTENCY_KEY('k') */" + hintedIncrement
+	for _, otherHints := range []string{"", "START_TRANSACTION() COMMIT_TRANSACTION()"} {
+		update := "UPDATE /*+ IDEMPOTENCY_KEY('k') " + otherHints + " */" + hintedIncrement
+		_, client := connectOrderClient(t, proof.FormatVersion)
+		client.FencesLookedUpKeys.Store(true)
+		client.connectClient("").requireResult("not_committed", "SELECT LEDGER_OUTCOME('k')")
+		require.Equal(t, "error 1213; affected 1; 1", client.runStatements(update, update, selectAmount))
+	}
+}
+
+func TestHintedCommitAfterAFenceDoesNotCommit(t *testing.T) {
 	_, client := connectOrderClient(t, proof.FormatVersion)
 	client.FencesLookedUpKeys.Store(true)
+	client.requireResult("0", "SELECT /*+ START_TRANSACTION() IDEMPOTENCY_KEY('k') */ amount FROM orders WHERE id = 1")
 	client.connectClient("").requireResult("not_committed", "SELECT LEDGER_OUTCOME('k')")
-	require.Equal(t, "error 1213; affected 1; 1", client.runStatements(update, update, selectAmount))
+	require.Equal(t, "error 1213; 0", client.runStatements("UPDATE "+commitHint+hintedIncrement, selectAmount))
+}
+
+func TestHintedCommitFollowsOnlyAWriteThatSucceeds(t *testing.T) {
+	const update = "UPDATE" + hintedIncrement
+	_, observer := connectOrderClient(t, proof.FormatVersion)
+	client := observer.connectClient("", "BEGIN", update)
+	client.requireResult("error 1062", "INSERT "+commitHint+" INTO orders (id, amount) VALUES (?, 0)", 1)
+	require.Equal(t, "affected 1; 2", client.runStatements(update, selectAmount), "the transaction stays open")
+	observer.requireResult("0", selectAmount)
+	client.requireResult("affected 0", "INSERT "+commitHint+" IGNORE INTO orders (id, amount) VALUES (?, 0)", 1)
+	client.requireResult("1", "SELECT @@warning_count")
+	observer.requireResult("2", selectAmount)
+	require.Equal(t, "affected 1; affected 0; 3", client.runStatements(update, "ROLLBACK", selectAmount), "the session is in autocommit mode again")
+}
+
+func TestHintedCommitIsValidatedAndRetriedLikeCommit(t *testing.T) {
+	for read, expected := range map[string]string{"amount": "error 1213; 1", "amount >= 0": "affected 1; 2"} {
+		_, other := connectOrderClient(t, proof.FormatVersion)
+		client := other.connectClient("", "BEGIN", "SELECT "+read+" FROM orders WHERE id = 1")
+		other.requireResult("affected 1", "UPDATE"+hintedIncrement)
+		require.Equal(t, expected, client.runStatements("UPDATE "+commitHint+hintedIncrement, selectAmount))
+	}
 }

@@ -6,15 +6,16 @@ import (
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
 
-// The hints that replace the statements SET idempotency_key and START TRANSACTION.
+// The hints that replace the statements SET idempotency_key, START TRANSACTION and COMMIT.
 const (
-	HintIdempotencyKey   = "IDEMPOTENCY_KEY"
-	HintStartTransaction = "START_TRANSACTION"
+	HintIdempotencyKey    = "IDEMPOTENCY_KEY"
+	HintStartTransaction  = "START_TRANSACTION"
+	HintCommitTransaction = "COMMIT_TRANSACTION"
 )
 
 // TransactionHints are the hints of a statement that act on its session. The zero value is none.
 type TransactionHints struct {
-	StartsTransaction, HasKey bool
+	StartsTransaction, CommitsTransaction, HasKey bool
 	// HasPlaceholder says that the key is the statement's first parameter, and not Key.
 	HasPlaceholder bool
 	// NeedsOwnTransaction marks a statement that cannot be part of an open transaction, such as BEGIN or CREATE.
@@ -27,7 +28,7 @@ type TransactionHints struct {
 
 // CountComments returns the number of comments that hold the hints, which is at most 1.
 func (hints *TransactionHints) CountComments() int {
-	if hints.StartsTransaction || hints.HasKey {
+	if hints.StartsTransaction || hints.CommitsTransaction || hints.HasKey {
 		return 1
 	}
 	return 0
@@ -43,7 +44,7 @@ func (hints *TransactionHints) RemoveKey(text string) string {
 
 // IsTransactionHint reports whether the body of a comment names a transaction hint, wherever that comment is.
 func IsTransactionHint(body string) bool {
-	return strings.HasPrefix(body, "+") && (containsName(body, HintIdempotencyKey) || containsName(body, HintStartTransaction))
+	return strings.HasPrefix(body, "+") && (containsName(body, HintIdempotencyKey) || containsName(body, HintStartTransaction) || containsName(body, HintCommitTransaction))
 }
 
 // containsName reports whether text contains name in any case. name must have an underscore, which makes the search fast.
@@ -64,7 +65,8 @@ func containsName(text, name string) bool {
 
 // ErrMisplacedHint refuses a transaction hint that ReadTransactionHints has not read, because ignoring it would lose its guarantee.
 var ErrMisplacedHint = sqlerror.NewError(sqlerror.CodeSyntax, "Syntax error: the hint %s must directly follow the first keyword of BEGIN, START TRANSACTION or a write. "+
-	"The hint %s, with or without it, must follow that of a query or a write of rows", HintIdempotencyKey, HintStartTransaction)
+	"The hint %s, with or without it, must follow that of a query or a write of rows, and the hint %s that of INSERT, REPLACE, UPDATE or DELETE",
+	HintIdempotencyKey, HintStartTransaction, HintCommitTransaction)
 
 // ReadTransactionHints reads the comment after the first keyword of text, whose remainder may be invalid.
 // With an error, it returns the hints that it has found so far.
@@ -81,10 +83,11 @@ func ReadTransactionHints(text string, options Options) (hints TransactionHints,
 	comment := lexer{text: text[:offset+len(body)], offset: offset}
 	for name := comment.readToken(); name.kind != tokenEnd; name = comment.readToken() {
 		switch {
-		case name.matches(HintStartTransaction):
-			hints.StartsTransaction = true
+		case name.matchesAny(HintStartTransaction, HintCommitTransaction):
+			hints.StartsTransaction = hints.StartsTransaction || name.matches(HintStartTransaction)
+			hints.CommitsTransaction = hints.CommitsTransaction || name.matches(HintCommitTransaction)
 			if comment.readToken().text != "(" || comment.readToken().text != ")" {
-				return hints, newExpectationError(name, HintStartTransaction+"()")
+				return hints, newExpectationError(name, strings.ToUpper(name.text)+"()")
 			}
 		case name.matches(HintIdempotencyKey):
 			if isRepeated := hints.HasKey; !hints.readKey(&comment) || isRepeated {
@@ -124,6 +127,8 @@ func (hints *TransactionHints) checkStatement(text string, keyword token) error 
 		keyword = newCursor(text, Options{}).findMainKeyword()
 	}
 	switch {
+	case hints.CommitsTransaction && (!keyword.matchesAny(rowWriteKeywords...) || keyword.matches("LOAD")):
+		// A driver that fails to read the file of LOAD DATA ends it normally, and reports that only after the reply.
 	case keyword.matchesAny(rowWriteKeywords...), hints.StartsTransaction && keyword.matchesAny("SELECT", "DO"):
 		return nil
 	case !hints.StartsTransaction && (keyword.matchesAny("BEGIN", "START", "GRANT", "REVOKE") || IsWriteStatement(text)):

@@ -92,7 +92,7 @@ var definitions = map[access][]Definition{
 	accessReadOnly: {
 		newText("version", ServerVersion), newText("version_comment", "VinterDB"), newText("version_compile_os", runtime.GOOS),
 		newText("version_compile_machine", runtime.GOARCH), newText("license", ""), newText("hostname", ""), newText("init_connect", ""),
-		newText("ledger_hints", "IDEMPOTENCY_KEY,START_TRANSACTION"),
+		newText("ledger_hints", "IDEMPOTENCY_KEY,START_TRANSACTION,COMMIT_TRANSACTION"),
 		newText("character_set_system", "utf8mb3"), newText("system_time_zone", "UTC"), newText("secure_file_priv", "NULL"),
 		newText("gtid_mode", "OFF"), newText("gtid_executed", ""), newText("gtid_purged", ""), newText("event_scheduler", "DISABLED"),
 		newText("query_cache_type", "OFF"), newNumber("query_cache_size", 0), newText("socket", ""),
