@@ -20,6 +20,27 @@ It also refused to serve a derived payload to peers. That can deadlock: a verifi
 Objects were named by the hash of their content. Erasing would then write a new object and delete the old one. A sibling that lags would find its object missing and raise an alarm, and the object of a sibling that has lost its disk would never be found again.
 The name now depends only on the segment's heights, and an erasure overwrites the object. The price is that an upload can destroy what a sibling relies on, so it first merges the contents that only the object has.
 
+## Copies that no summary describes
+
+A node erased only in the objects of its own segments. Segments end at a 256th of `max_local_mib`, so the objects of a replaced node with another limit kept every value. So did the files of an abandoned branch.
+Both are in the format of a segment, and one function now reads such a copy and writes tombstones into it. They differ in how a request finds them.
+
+| Option for objects | Verdict |
+|---|---|
+| One segment size for all nodes | Not built. A node with 64 MiB cannot hold segments of 16 MiB, and 256 KiB everywhere makes 64 times the objects |
+| List the archive, and read each unknown object's first and last record | Not built. It takes a request per object after each start |
+| Put the positions in the name | Built. One listing by prefix answers, without any state. It also shows the temporary file of a crashed upload, which nobody had thought of |
+
+The scrub repeats every erasure, in case a lagging node has uploaded a value and then died. A listing per segment would make a pass quadratic, so it reuses one for 10 minutes and visits each object once.
+
+| Option for abandoned branches | Verdict |
+|---|---|
+| Keep no payloads | Not built. It is the smallest change, but a recovery would destroy saved values that exist nowhere else |
+| Delete the files at the first request | Not built. Any party could destroy them |
+| Derive the rule and key from the abandoned bodies | Not built. A partial update lacks the eraser columns, and the reader sets may be abandoned too |
+| Index the versions before the rollback, and record their erasures in `payloads/erasures` | Not built. A dishonest log can order one submission at one position on both branches, and the node would then delete a current value |
+| Index them, and erase only in the copies | Built |
+
 ## Hashes that could confirm a guess
 
 | Hash | Result |

@@ -279,6 +279,41 @@ func TestErasureOfAnAbandonedBranchStaysAndTheNewBranchErasesToo(t *testing.T) {
 	})
 }
 
+func TestRequestsOnTheNewBranchEraseWhatOnlyAnAbandonedBranchHad(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		const replica, branchDirectory = "party1-replica1", "/data/branches"
+		const createDrivers = "CREATE TABLE drivers (id BIGINT PRIMARY KEY, phone VARCHAR(40)) POLICY (INSERT BY OWNER, UPDATE BY OWNER, SELECT (phone) BY ALL ERASE BY ('party1'))"
+		s.createDeliveries("BY ('party1', 'party2')")
+		recovery := s.prepareRecovery("new", []cluster.Node{s.Network.GetNode("party3-verifier")}, true)
+		s.executeAt(replica, "INSERT INTO deliveries VALUES (100, 0, 'Ada')", "UPDATE deliveries SET driver = 'Bo' WHERE id = 0",
+			"INSERT INTO deliveries VALUES (101, 0, 'Cy')", "UPDATE deliveries SET kind = 1", createDrivers, "INSERT INTO drivers VALUES (1, '555 0100')")
+		contents := s.readCiphertexts(replica)
+		current, inserted, updated, kept, phone := contents[0], contents[bidCount], contents[bidCount+1], contents[bidCount+2], contents[bidCount+3]
+		s.waitForQuorumHeight("party1-verifier", s.synchronizeNodes(s.listRunningPartyNodes()).height)
+		s.Network.KillNodes(cluster.ListNames(s.Network.ListNodes(proof.RoleLog))...)
+		s.executeRecovery(recovery)
+		s.waitForEpoch(s.listRunningPartyNodes(), recovery.epoch)
+
+		// One reader's request is a vote, and another party's counts for nothing.
+		s.synchronizeNodes(s.listRunningPartyNodes())
+		for _, id := range []int{0, 100} {
+			_, err := s.Network.Dial(replica).Exec(formatErasure(id))
+			require.ErrorContains(s.t, err, "until the same statement is run by 'party2'")
+			_, err = s.Network.Dial("party3-replica1").Exec(formatErasure(id))
+			require.EqualValues(s.t, 1142, sqlclient.GetErrorNumber(err), err)
+		}
+		for _, content := range [][]byte{inserted, updated, phone} {
+			s.requireErased(nil, content)
+			require.True(s.t, hasPart(s.readAllFiles(s.GetDisk(replica), branchDirectory), content))
+		}
+		s.executeAt("party2-replica1", formatErasure(0), formatErasure(100))
+		s.executeAt(replica, createDrivers, "ERASE HISTORY (phone) FROM drivers WHERE id = 1")
+		s.requireErased([][]byte{inserted, updated, phone}, kept)
+		s.requireErased(nil, current)
+		s.requireReadableCount(replica, 0, 1)
+	})
+}
+
 func TestEmptyNodesJoinABranchWhoseCurrentValueIsErased(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		const replica = "party1-replica1"

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/vinterhall/vinterdb/internal/network/integrity"
 	"github.com/vinterhall/vinterdb/internal/network/node"
@@ -13,7 +14,9 @@ import (
 	"github.com/vinterhall/vinterdb/internal/party/payloadsync"
 	"github.com/vinterhall/vinterdb/internal/party/statesync"
 	"github.com/vinterhall/vinterdb/internal/party/verifierclient"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/internal/storage/diskspace"
+	"github.com/vinterhall/vinterdb/internal/storage/erasure"
 	"github.com/vinterhall/vinterdb/internal/storage/hashindex"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
@@ -124,7 +127,9 @@ func (partyNode *Node) openState() (err error) {
 
 // discardAbove removes what the closed stores have derived from the batches that a fork recovery abandons.
 func (partyNode *Node) discardAbove(ctx context.Context, height proof.Height) error {
-	err := statesync.RollBackState(ctx, partyNode.getStateOptions(), height)
+	err := statesync.RollBackState(ctx, partyNode.getStateOptions(), height, func(source *state.Store) error {
+		return partyNode.indexAbandonedPayloads(ctx, source, height)
+	})
 	// A repair in place is impossible: peers that have rolled back cannot prove versions under the abandoned roots.
 	isDamaged := errors.Is(err, state.ErrCorrupt)
 	if isDamaged {
@@ -141,6 +146,17 @@ func (partyNode *Node) discardAbove(ctx context.Context, height proof.Height) er
 		return err
 	}
 	return partyNode.options.DiscardAbove(height)
+}
+
+// indexAbandonedPayloads lets requests on the new branch reach the payloads above height. Without readable history the node keeps none of them.
+func (partyNode *Node) indexAbandonedPayloads(ctx context.Context, source *state.Store, height proof.Height) error {
+	runtime := partyNode.runtime
+	err := erasure.ExtendAbandonedIndex(ctx, runtime.FS, runtime.GetDataPath(integrity.BranchDirectoryName), source, partyNode.Ledger.Membership(), height)
+	if _, isDiskError := errors.AsType[*fs.PathError](err); err == nil || ctx.Err() != nil || isDiskError && !errors.Is(err, archive.ErrUnavailable) && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	runtime.Logger.Warn("this node discards the payloads of the abandoned branch, because it cannot read their versions", "height", height, "error", err)
+	return nil
 }
 
 // NewHistoryHandler returns a verifier's handler of verifierclient.HistoryService.

@@ -27,6 +27,7 @@ const (
 // SetState gives the keeper of a party node the results of replay. It must precede any other use.
 func (keeper *Keeper) SetState(results *state.Store) {
 	keeper.state, keeper.Erasures = results, erasure.NewTracker(results, keeper.Store, keeper.ledger.Membership)
+	keeper.Erasures.Abandoned = keeper.abandoned
 	keeper.runtime.RegisterGauge("erasure_backlog_batches", "Replayed batches from the first erasure request on that this node has not completed.", func() float64 {
 		return max(0, float64(results.Height())-float64(keeper.GetErasureHeight()))
 	})
@@ -158,9 +159,9 @@ func (keeper *Keeper) deriveCurrentErasures(ctx context.Context) bool {
 
 // checkTombstones makes the slots of records agree with the recorded erasures. It deletes a content that a lagging sibling has written
 // to the shared object again, and marks a tombstone that no request explains as damaged.
-func (keeper *Keeper) checkTombstones(ctx context.Context, span payload.Span, records []payload.Record) error {
-	// The records of a local segment do not show what its object holds.
-	hasUnreadObject := span.IsFinished() && !span.IsArchived() && keeper.runtime.Archive != nil && keeper.runtime.Archive.IsRemote()
+func (keeper *Keeper) checkTombstones(ctx context.Context, records []payload.Record) error {
+	// The records do not show what the objects of other nodes hold.
+	hasUnreadObject := keeper.runtime.Archive != nil && keeper.runtime.Archive.IsRemote()
 	var restored []payload.Reference
 	var unconfirmed []*payload.Payload
 	for recordIndex := range records {

@@ -31,9 +31,10 @@ const (
 // Keeper owns the payload store of a node of any role.
 type Keeper struct {
 	*payload.Store
-	runtime *node.Runtime
-	ledger  *ledger.Store
-	client  client
+	runtime   *node.Runtime
+	ledger    *ledger.Store
+	client    client
+	abandoned erasure.AbandonedIndex
 	// Erasures and the next three fields are nil on a log node.
 	Erasures     *erasure.Tracker
 	state        *state.Store
@@ -80,12 +81,19 @@ func getStoreOptions(runtime *node.Runtime, source *ledger.Store) payload.Option
 
 // Open opens the store, after any recovery has rewound source, and serves it to peers.
 func Open(ctx context.Context, runtime *node.Runtime, source *ledger.Store) (*Keeper, error) {
-	store, err := payload.Open(getStoreOptions(runtime, source))
+	options := getStoreOptions(runtime, source)
+	abandoned, err := erasure.LoadAbandonedIndex(runtime.FS, options.AbandonedDirectory)
+	if err != nil {
+		return nil, err
+	} else if !abandoned.IsEmpty() {
+		options.IsErasable = abandoned.HasPayload
+	}
+	store, err := payload.Open(options)
 	if err != nil {
 		return nil, err
 	}
 	keeper := &Keeper{
-		Store: store, runtime: runtime, ledger: source, client: client{endpoint: runtime.Endpoint, self: runtime.Self},
+		Store: store, runtime: runtime, ledger: source, abandoned: abandoned, client: client{endpoint: runtime.Endpoint, self: runtime.Self},
 		fetchRequests: make(chan struct{}, 1), damageReports: make(chan proof.Position, 1),
 	}
 	if runtime.Self.Role != proof.RoleLog && store.Height() >= max(source.PrunedHeight(), source.AdoptedHeight()) {

@@ -66,7 +66,7 @@ func (keeper *Keeper) scrubSpan(ctx context.Context, height proof.Height) (isLas
 	}
 	if err == nil {
 		// A failed write of a tombstone must not prevent the repair.
-		err = errors.Join(keeper.checkTombstones(ctx, span, records), keeper.repairSlots(ctx, span, records, needsRebuild))
+		err = errors.Join(keeper.checkTombstones(ctx, records), keeper.repairSlots(ctx, span, records, needsRebuild))
 	}
 	if err != nil && ctx.Err() == nil {
 		keeper.runtime.Logger.Warn("scrub the payloads", "first_height", span.FirstHeight, "last_height", span.LastHeight, "error", err)

@@ -22,8 +22,8 @@ var ErrRollbackPruned = errors.New("the state of that height is pruned")
 // RollBackState removes the heights above height from a closed store, for recovery from a fork. It
 // builds a new directory, from a base if it can and otherwise from all earlier heights.
 // After a crash it resumes; at worst the store is then empty. After ErrRollbackPruned or state.ErrCorrupt, the
-// store is unchanged and must be rebuilt.
-func RollBackState(ctx context.Context, options state.Options, height proof.Height) error {
+// store is unchanged and must be rebuilt. inspect, unless it is nil, first gets the store if that has a later height.
+func RollBackState(ctx context.Context, options state.Options, height proof.Height, inspect func(*state.Store) error) error {
 	options.FS, options.BeforeSync = cmp.Or(options.FS, vfs.Default), nil
 	source, err := state.Open(options)
 	if err != nil {
@@ -33,6 +33,11 @@ func RollBackState(ctx context.Context, options state.Options, height proof.Heig
 	copyOptions.Directory = fmt.Sprintf("%s.rollback-%d", options.Directory, height)
 	if source.Height() <= height {
 		return errors.Join(source.Close(), durable.RemoveDirectory(options.FS, copyOptions.Directory))
+	}
+	if inspect != nil {
+		if err := inspect(source); err != nil {
+			return errors.Join(err, source.Close())
+		}
 	}
 	destination, err := openCopy(ctx, source, copyOptions, height)
 	if err == nil {

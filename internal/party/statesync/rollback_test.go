@@ -31,7 +31,7 @@ func TestRollbackWithoutTheArchiveAsksForARebuild(t *testing.T) {
 	_, err = store.Seal(t.Context(), store.Height())
 	require.NoError(t, errors.Join(err, options.Archive.Upload(t.Context()), store.Close(), disk.Rename("/remote", "/unmounted")))
 
-	require.ErrorIs(t, RollBackState(t.Context(), options, 1699), ErrRollbackPruned)
+	require.ErrorIs(t, RollBackState(t.Context(), options, 1699, nil), ErrRollbackPruned)
 	_, err = disk.Stat(options.Directory + ".rollback-1699")
 	require.Error(t, err, "the partial copy must be removed")
 }
@@ -50,7 +50,7 @@ func TestRollbackOfAnEvictedStoreReusesItsObjects(t *testing.T) {
 	require.NoError(t, new(state.Shrinker{Store: store}).AddBytes(t.Context(), 1<<20))
 	require.NoError(t, errors.Join(store.Evict(store.Height(), true), store.Close()))
 
-	require.NoError(t, RollBackState(t.Context(), options, 1900))
+	require.NoError(t, RollBackState(t.Context(), options, 1900, nil))
 	store = statetest.OpenWithOptions(t, options)
 	require.EqualValues(t, 1900, store.Height())
 	model.RequireStore(store)
@@ -96,7 +96,7 @@ func TestRollbackWithoutTheVerifierAsksForARebuild(t *testing.T) {
 	require.NoError(t, store.Close())
 
 	options.History = nil
-	err := RollBackState(t.Context(), options, height)
+	err := RollBackState(t.Context(), options, height, nil)
 	require.ErrorContains(t, err, readthrough.ErrUnavailable.Error())
 	require.ErrorIs(t, err, ErrRollbackPruned)
 }
@@ -122,7 +122,7 @@ func TestRollbackOfDamagedVersionsReportsCorruption(t *testing.T) {
 			require.NoError(t, store.Close())
 			statetest.EditFile(t, options.FS, options.Directory+"/logs/table-64.records", edit)
 
-			require.ErrorIs(t, RollBackState(t.Context(), options, 9), state.ErrCorrupt)
+			require.ErrorIs(t, RollBackState(t.Context(), options, 9, nil), state.ErrCorrupt)
 			_, err := options.FS.Stat(options.Directory + ".rollback-9")
 			require.Error(t, err, "the partial copy must be removed")
 		})
@@ -146,7 +146,7 @@ func TestVerifierRollsBackFromABase(t *testing.T) {
 	}
 	require.NoError(t, store.Close())
 
-	require.NoError(t, RollBackState(t.Context(), options, 2500))
+	require.NoError(t, RollBackState(t.Context(), options, 2500, nil))
 	store = statetest.OpenWithOptions(t, options)
 	require.EqualValues(t, 2500, store.Height())
 	require.Equal(t, commonRuns, store.BaseRuns().ListActive(), "a copy of all heights would have no run")

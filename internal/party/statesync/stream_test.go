@@ -120,9 +120,9 @@ func TestRollBackState(t *testing.T) {
 	require.NoError(t, store.Close())
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, RollBackState(canceled, options, 50), context.Canceled)
-	require.NoError(t, RollBackState(t.Context(), options, 50))
-	require.NoError(t, RollBackState(t.Context(), options, 50))
+	require.ErrorIs(t, RollBackState(canceled, options, 50, nil), context.Canceled)
+	require.NoError(t, RollBackState(t.Context(), options, 50, nil))
+	require.NoError(t, RollBackState(t.Context(), options, 50, nil))
 
 	_, model := generateHistory(t, vfs.NewMem(), 1, 50)
 	store = statetest.Open(t, options.FS)
@@ -155,8 +155,8 @@ func TestPrunedStateIsRolledBackWithoutItsHistory(t *testing.T) {
 	require.NoError(t, store.Close())
 
 	options.History = nil
-	require.ErrorIs(t, RollBackState(t.Context(), options, 1660), ErrRollbackPruned, "the conflict window starts before the base")
-	require.NoError(t, RollBackState(t.Context(), options, 1700))
+	require.ErrorIs(t, RollBackState(t.Context(), options, 1660, nil), ErrRollbackPruned, "the conflict window starts before the base")
+	require.NoError(t, RollBackState(t.Context(), options, 1700, nil))
 	store = statetest.OpenWithOptions(t, options)
 	require.Equal(t, getTarget(t, complete), getTarget(t, store))
 	surviving.ApplyBatches(store, 10)

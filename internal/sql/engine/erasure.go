@@ -36,7 +36,7 @@ func (execution *execution) executeErasure(cached *statement) error {
 			return err
 		}
 		effect, err := session.predictErasure(transaction.Snapshot(), commands)
-		if erasedCount = len(effect.Erased); err == nil && effect.RetainedCount > 0 && !effect.IsCounted {
+		if erasedCount = len(effect.Erased) + len(effect.Abandoned); err == nil && effect.RetainedCount > 0 && !effect.IsCounted {
 			return sqlerror.NewError(sqlerror.CodeTableAccessDenied, "This request would erase nothing, because the past values of that row need the request of %s", session.formatParties(effect.AwaitedParties))
 		}
 		for index := 0; index < len(commands) && err == nil; index++ {

@@ -52,7 +52,7 @@ type objectStore interface {
 	readRange(ctx context.Context, name string, offset int64, length int) ([]byte, error)
 	// removeObject succeeds if the object is missing.
 	removeObject(ctx context.Context, name string) error
-	listObjects(ctx context.Context) ([]string, error)
+	listObjects(ctx context.Context, namePrefix string) ([]string, error)
 }
 
 // Options configures New.

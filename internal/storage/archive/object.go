@@ -5,13 +5,17 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
+	"github.com/vinterhall/vinterdb/internal/base/notify"
 )
 
 // An object has three parts, of which a reader trusts none:
@@ -160,6 +164,56 @@ func (archive *Archive) hasStoredObject(ctx context.Context, name string) (bool,
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// ListedObject is an entry of the remote archive.
+type ListedObject struct {
+	Name ObjectName
+	// Hash is the argument of NewObjectName.
+	Hash [sha256.Size]byte
+	// IsPartial marks the temporary file of an upload to a directory, which may have crashed.
+	IsPartial bool
+}
+
+// ListObjects returns the objects of a kind. It requires a remote archive, and fails if that is not mounted.
+func (archive *Archive) ListObjects(ctx context.Context, kind string) (objects []ListedObject, _ error) {
+	const listTimeout = 5 * time.Minute
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	if err := archive.prepareRemote(ctx); err != nil {
+		return nil, err
+	}
+	names, err := archive.remote.listObjects(ctx, kind+"-")
+	if err != nil {
+		return nil, newUnavailableError(fmt.Errorf("list the objects of kind=%s: %w", kind, err))
+	}
+	for _, name := range names {
+		digits, suffix, _ := strings.Cut(strings.TrimPrefix(name, kind+"-"), framedSuffix)
+		hash, err := hex.DecodeString(digits)
+		if isPartial := strings.HasSuffix(suffix, temporarySuffix); err == nil && len(hash) == sha256.Size && (isPartial || isFramedObject(name)) {
+			objects = append(objects, ListedObject{ObjectName(name), [sha256.Size]byte(hash), isPartial})
+		}
+	}
+	return objects, nil
+}
+
+// RemovePartialObject lets a running upload finish for 2 s. One that takes longer fails.
+func (archive *Archive) RemovePartialObject(ctx context.Context, name ObjectName) error {
+	const probeCount = 20
+	for range probeCount {
+		if exists, err := archive.hasStoredObject(ctx, string(name)); !exists {
+			return err
+		} else if err := notify.Sleep(ctx, probeInterval); err != nil {
+			return err
+		}
+	}
+	return archive.RemoveObject(ctx, name)
+}
+
+// CountFrames returns the number of frames that an object has now.
+func (archive *Archive) CountFrames(ctx context.Context, object *Object) (int, error) {
+	index, err := archive.fetchIndex(ctx, object)
+	return frameIndex(index).countFrames(), err
 }
 
 // RemoveObject deletes an object, if it exists. The caller must know that no node which shares the URL needs it.

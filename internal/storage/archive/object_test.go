@@ -70,6 +70,11 @@ func requireSiblingsShareObject(t *testing.T, url string, truncateObject func(na
 	exists, err = reader.HasObject(t.Context(), object.Name)
 	require.NoError(t, err)
 	require.True(t, exists)
+	for kind, expected := range map[string][]archive.ListedObject{"test": {{Name: object.Name, Hash: [32]byte{1}}}, "tes": nil} {
+		actual, err := reader.ListObjects(t.Context(), kind)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
 	require.NoError(t, reader.CheckObject(t.Context(), &object.Object, len(object.frames)))
 	require.ErrorIs(t, reader.CheckObject(t.Context(), &object.Object, len(object.frames)+1), durable.ErrCorrupt)
 	_, err = reader.ReadFrame(&object.Object, 5)

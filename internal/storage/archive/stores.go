@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -87,15 +88,18 @@ func (store directoryStore) readRange(_ context.Context, name string, offset int
 	return data[:length], nil
 }
 
-func (store directoryStore) listObjects(context.Context) ([]string, error) {
-	return store.fileSystem.List(store.directory)
+func (store directoryStore) listObjects(_ context.Context, namePrefix string) ([]string, error) {
+	names, err := store.fileSystem.List(store.directory)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, namePrefix) }), err
 }
 
 func (store directoryStore) removeObject(_ context.Context, name string) error {
-	if err := store.fileSystem.Remove(store.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
+	if err := store.fileSystem.Remove(store.getPath(name)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return nil
+	return durable.SyncDirectory(store.fileSystem, store.directory)
 }
 
 const (
@@ -214,10 +218,10 @@ func (store s3Store) removeObject(ctx context.Context, name string) error {
 	return store.client.RemoveObject(ctx, store.bucket, path.Join(store.prefix, name), minio.RemoveObjectOptions{})
 }
 
-func (store s3Store) listObjects(ctx context.Context) (names []string, _ error) {
+func (store s3Store) listObjects(ctx context.Context, namePrefix string) (names []string, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for object := range store.client.ListObjectsIter(ctx, store.bucket, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(store.prefix+"/", "/")}) {
+	for object := range store.client.ListObjectsIter(ctx, store.bucket, minio.ListObjectsOptions{Prefix: strings.TrimPrefix(store.prefix+"/", "/") + namePrefix}) {
 		if object.Err != nil {
 			return nil, object.Err
 		}

@@ -218,7 +218,7 @@ func (archive *Archive) copyPendingObject(ctx context.Context, source proof.Node
 
 // ListSharedObjects returns the names with one of the given kinds that ExportRange can read. It requires a remote archive.
 func (archive *Archive) ListSharedObjects(ctx context.Context, kinds ...string) ([]string, error) {
-	names, err := archive.remote.listObjects(ctx)
+	names, err := archive.remote.listObjects(ctx, "")
 	if err != nil {
 		return nil, newUnavailableError(err)
 	}

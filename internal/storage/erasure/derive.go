@@ -16,6 +16,8 @@ import (
 type Effect struct {
 	// Erased are the payloads whose erasure the request completes.
 	Erased []payload.Reference
+	// Abandoned are the payloads of abandoned branches that the requests up to this one erase. They depend on the node's AbandonedIndex.
+	Abandoned []payload.Reference
 	// RetainedCount is the number of past payloads that are still not erased. AwaitedParties, in ascending order, can request that.
 	RetainedCount  int
 	AwaitedParties []proof.PartyID
@@ -26,6 +28,7 @@ type Effect struct {
 // Add makes effect that of two requests.
 func (effect *Effect) Add(other Effect) {
 	effect.Erased, effect.RetainedCount = append(effect.Erased, other.Erased...), effect.RetainedCount+other.RetainedCount
+	effect.Abandoned = append(effect.Abandoned, other.Abandoned...)
 	effect.AwaitedParties, effect.IsCounted = mergeParties(effect.AwaitedParties, other.AwaitedParties...), effect.IsCounted || other.IsCounted
 }
 
@@ -128,7 +131,11 @@ func (run *derivation) deriveEffect(tenures []tenure, since instant) (Effect, er
 		} else if isSkipped {
 			continue
 		}
-		if err := run.checkCoverage(&version, &visited); err != nil {
+		deciding, err := run.findDeciders(&version)
+		if err == nil {
+			err = run.checkCoverage(deciding, version.end, &visited)
+		}
+		if err != nil {
 			return Effect{}, err
 		}
 	}
@@ -153,13 +160,23 @@ func mergeParties(sorted []proof.PartyID, added ...proof.PartyID) []proof.PartyI
 	return sorted
 }
 
-// checkCoverage compares the requests for an ended version with those that it needs.
-func (run *derivation) checkCoverage(version *cellVersion, visited *payloadState) error {
-	parties, needsAll, err := run.listDecidingParties(version)
+// deciders are the erasers of a version, of which one suffices, or else its readers.
+type deciders struct {
+	parties  []proof.PartyID
+	needsAll bool
+}
+
+func (left deciders) equals(right deciders) bool {
+	return left.needsAll == right.needsAll && slices.Equal(left.parties, right.parties)
+}
+
+// checkCoverage compares the requests for a version that has ended at end with those that it needs.
+func (run *derivation) checkCoverage(deciding deciders, end instant, visited *payloadState) (err error) {
+	parties, needsAll := deciding.parties, deciding.needsAll
 	var absent []proof.PartyID
 	for index := 0; index < len(parties) && err == nil; index++ {
 		var requested instant
-		if requested, err = run.findEarlierRequest(parties[index]); !version.end.isBefore(requested) {
+		if requested, err = run.findEarlierRequest(parties[index]); !end.isBefore(requested) {
 			absent = append(absent, parties[index])
 		}
 	}
@@ -174,13 +191,13 @@ func (run *derivation) checkCoverage(version *cellVersion, visited *payloadState
 	return err
 }
 
-// listDecidingParties returns the erasers of version, of which one suffices, or else its readers.
-func (run *derivation) listDecidingParties(version *cellVersion) (parties []proof.PartyID, needsAll bool, _ error) {
+func (run *derivation) findDeciders(version *cellVersion) (deciders, error) {
+	var parties []proof.PartyID
 	membership, schema := run.history.At(version.start.height), version.schema
 	if erasers := version.rule.Erasers; erasers != nil {
 		values := make([]table.Value, len(schema.Columns))
 		if err := schema.DecodeColumns(values, version.row, table.NewColumnSet(erasers.Columns...)); err != nil {
-			return nil, false, err
+			return deciders{}, err
 		}
 		parties = slices.Clone(erasers.Parties)
 		for _, party := range membership.Parties {
@@ -193,15 +210,15 @@ func (run *derivation) listDecidingParties(version *cellVersion) (parties []proo
 		}
 	}
 	if len(parties) > 0 {
-		return parties, false, nil
+		return deciders{parties, false}, nil
 	} else if !version.rule.IsPublic {
 		parties, err := run.listSetMembers(version.cell.ReaderSet)
-		return parties, true, err
+		return deciders{parties, true}, err
 	}
 	for _, party := range membership.Parties {
 		parties = append(parties, party.ID)
 	}
-	return parties, true, nil
+	return deciders{parties, true}, nil
 }
 
 func (run *derivation) listSetMembers(id uint64) ([]proof.PartyID, error) {

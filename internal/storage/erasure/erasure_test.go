@@ -4,13 +4,16 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/storage/erasure"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/proof"
+	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -154,4 +157,27 @@ func BenchmarkDerive(b *testing.B) {
 			b.ReportMetric(float64(requestCount*b.N)/b.Elapsed().Seconds(), "requests/s")
 		})
 	}
+}
+
+func FuzzAnyAbandonedIndexLoadsOrIsRefused(fuzz *testing.F) {
+	const path = "/branches/payloads.index"
+	f, disk, format := newFixture(fuzz), vfs.NewMem(), durable.Format{Name: "vinterdb abandoned payload index", Version: 1}
+	f.commitBatch(f.newWrite(1))
+	commonHeight := f.Store.Height()
+	f.commitBatch(f.newWrite(1), f.newWrite(2))
+	require.NoError(fuzz, erasure.ExtendAbandonedIndex(fuzz.Context(), disk, "/branches", f.Store, f.History, commonHeight))
+	index, err := erasure.LoadAbandonedIndex(disk, "/branches")
+	require.NoError(fuzz, err)
+	for ordinal, reference := range f.references {
+		require.Equal(fuzz, ordinal > 0, index.HasPayload(reference))
+	}
+	encoded, err := format.ReadFile(disk, path)
+	require.NoError(fuzz, err)
+	fuzz.Add(encoded)
+	fuzz.Fuzz(func(t *testing.T, encoded []byte) {
+		require.NoError(t, format.WriteFile(disk, path, encoded))
+		if _, err := erasure.LoadAbandonedIndex(disk, "/branches"); err != nil {
+			require.ErrorIs(t, err, canon.ErrMalformed)
+		}
+	})
 }

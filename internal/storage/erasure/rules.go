@@ -75,6 +75,10 @@ type ruleIndex struct {
 	tables    map[table.ID]*ruleTable
 }
 
+func newRuleIndex() *ruleIndex {
+	return &ruleIndex{tenures: map[table.RuleID][]tenure{}, tables: map[table.ID]*ruleTable{}}
+}
+
 // advance reads the definitions up to those of snapshot.
 func (index *ruleIndex) advance(ctx context.Context, store *state.Store, snapshot *state.Snapshot) error {
 	index.mutex.Lock()

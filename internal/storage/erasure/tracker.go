@@ -26,10 +26,13 @@ const (
 // Tracker derives the erasures of a state in the order of their requests. It holds them until Apply has passed them to the payload
 // store. It is safe for concurrent use, and must not outlive a rollback of the state.
 type Tracker struct {
+	// Abandoned may be set before the first use.
+	Abandoned AbandonedIndex
+
 	store      *state.Store
 	payloads   *payload.Store
 	getHistory func() *proof.MembershipHistory
-	rules      ruleIndex
+	rules      *ruleIndex
 
 	// stepMutex serializes the steps, and the writes of derivedCount and branchID.
 	stepMutex    notify.Mutex
@@ -45,17 +48,14 @@ type Tracker struct {
 
 type derivedRequest struct {
 	// number counts the requests up to this one.
-	number uint64
-	height proof.Height
-	erased []payload.Reference
+	number            uint64
+	height            proof.Height
+	erased, abandoned []payload.Reference
 }
 
 // NewTracker continues from the cursor of payloads, which is nil for a state whose erasures are never applied.
 func NewTracker(store *state.Store, payloads *payload.Store, getHistory func() *proof.MembershipHistory) *Tracker {
-	tracker := &Tracker{
-		store: store, payloads: payloads, getHistory: getHistory, pendingHeights: map[payload.Reference]proof.Height{},
-		rules: ruleIndex{tenures: map[table.RuleID][]tenure{}, tables: map[table.ID]*ruleTable{}},
-	}
+	tracker := &Tracker{store: store, payloads: payloads, getHistory: getHistory, pendingHeights: map[payload.Reference]proof.Height{}, rules: newRuleIndex()}
 	var cursor payload.ErasureCursor
 	if payloads != nil {
 		cursor = payloads.GetErasureCursor()
@@ -170,8 +170,7 @@ func (tracker *Tracker) deriveRequest(ctx context.Context, derived *derivedReque
 		return err
 	}
 	request, err := catalog.DecodeErasureRequest(version.Row)
-	tenures := tracker.rules.listTenures(request.Rule)
-	if derived.height = version.Height; err != nil || len(tenures) == 0 {
+	if derived.height = version.Height; err != nil || len(tracker.rules.listTenures(request.Rule)) == 0 {
 		return err
 	}
 	snapshot, err := tracker.store.SnapshotAt(version.Height)
@@ -184,9 +183,16 @@ func (tracker *Tracker) deriveRequest(ctx context.Context, derived *derivedReque
 		return err
 	}
 	run.earlierRequests[request.Party] = getInstant(&previous)
-	effect, err := run.deriveEffect(tenures, getInstant(&previous))
-	derived.erased = effect.Erased
+	effect, err := tracker.deriveEffect(run, getInstant(&previous))
+	derived.erased, derived.abandoned = effect.Erased, effect.Abandoned
 	return err
+}
+
+func (tracker *Tracker) deriveEffect(run *derivation, since instant) (Effect, error) {
+	if err := run.addAbandonedEffect(tracker.Abandoned, tracker.rules); err != nil {
+		return Effect{}, err
+	}
+	return run.deriveEffect(tracker.rules.listTenures(run.request.Rule), since)
 }
 
 func (tracker *Tracker) newDerivation(snapshot *state.Snapshot, request catalog.ErasureRequest, time instant) *derivation {
@@ -201,7 +207,7 @@ func (tracker *Tracker) PredictEffect(snapshot *state.Snapshot, request catalog.
 	if err := tracker.rules.advance(snapshot.GetContext(), tracker.store, snapshot); err != nil {
 		return Effect{}, err
 	}
-	return tracker.newDerivation(snapshot, request, instant{height: snapshot.Height() + 1}).deriveEffect(tracker.rules.listTenures(request.Rule), instant{})
+	return tracker.deriveEffect(tracker.newDerivation(snapshot, request, instant{height: snapshot.Height() + 1}), instant{})
 }
 
 // FindRules returns the rules that have had a column, in the table that has the given name and in dropped tables whose last name it was.
@@ -234,12 +240,17 @@ func (tracker *Tracker) FindUnappliedHeight() proof.Height {
 func (tracker *Tracker) Apply(ctx context.Context, countersignedHeight proof.Height) (erasures []payload.Erasure, _ error) {
 	if tracker.payloads == nil {
 		return nil, errors.New("the tracker has no payload store")
-	} else if err := tracker.stepMutex.LockContext(ctx); err != nil {
+	}
+	lastNumber, err := tracker.eraseAbandoned(ctx, countersignedHeight)
+	if err == nil {
+		err = tracker.stepMutex.LockContext(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	defer tracker.stepMutex.Unlock()
 	count := 0
-	for ; count < len(tracker.requests) && tracker.requests[count].height <= countersignedHeight; count++ {
+	for ; count < len(tracker.requests) && tracker.requests[count].number <= lastNumber; count++ {
 		for _, reference := range tracker.requests[count].erased {
 			erasures = append(erasures, payload.Erasure{Reference: reference, Height: tracker.requests[count].height})
 		}
@@ -259,4 +270,22 @@ func (tracker *Tracker) Apply(ctx context.Context, countersignedHeight proof.Hei
 	tracker.requests = slices.Delete(tracker.requests, 0, count)
 	tracker.pendingCount.Store(int64(len(tracker.pendingHeights)))
 	return erasures, nil
+}
+
+// eraseAbandoned deletes the abandoned payloads of the derived requests up to maxHeight, and returns the number of the last such request.
+// They stay out of the journal, because a dishonest log can have ordered the same payload at the same position on this branch.
+func (tracker *Tracker) eraseAbandoned(ctx context.Context, maxHeight proof.Height) (lastNumber uint64, _ error) {
+	var references []payload.Reference
+	tracker.mutex.RLock()
+	for _, request := range tracker.requests {
+		if request.height > maxHeight {
+			break
+		}
+		lastNumber, references = request.number, append(references, request.abandoned...)
+	}
+	tracker.mutex.RUnlock()
+	if len(references) == 0 {
+		return lastNumber, nil
+	}
+	return lastNumber, tracker.payloads.EraseAbandoned(ctx, references)
 }

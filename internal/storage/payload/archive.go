@@ -20,6 +20,8 @@ const (
 	objectKind = "payloads"
 	// readAheadFrames follow the frame of a read that has missed the cache, since a scan mostly reads ascending positions.
 	readAheadFrames = 8
+	// maxObjectFrames allows for a full segment, one more record with its declarations, and the index.
+	maxObjectFrames = (2*DefaultMaxSegmentBytes + 3*maxBatchBytes) / frameBytes
 )
 
 // objectReader reads an archived segment through the archive's cache.

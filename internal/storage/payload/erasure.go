@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
 // DeleteErased durably replaces the contents of the recorded erasures by tombstones. It writes only their slots, and rewrites only the
-// archived segments that have one. If the archive fails, or the store lags too far to know their objects, it still completes the
+// objects that have one, whichever node has written them. If the archive fails, or the store lags too far to know their objects, it still completes the
 // local files, and a later call does the rest. Calls must not overlap.
 func (store *Store) DeleteErased(ctx context.Context) error {
 	erasures := store.ListUndeleted()
@@ -28,7 +29,7 @@ func (store *Store) DeleteErased(ctx context.Context) error {
 		return nil
 	}
 	store.options.Ledger.EvictCachedBatches(lastHeight)
-	if err := store.WriteTombstones(ctx, references); err != nil {
+	if err := store.writeTombstones(ctx, references, 0); err != nil {
 		return err
 	} else if store.journal.attemptedCount = len(erasures); !isFinal {
 		return nil
@@ -51,7 +52,13 @@ func (store *Store) knowsObjectsUpTo(height proof.Height) bool {
 }
 
 // WriteTombstones is the part of DeleteErased that changes segments. It reorders references, and ignores those that have no slot.
+// The scrub calls it for each span, so it lists the archive at most every 10 minutes.
 func (store *Store) WriteTombstones(ctx context.Context, references []Reference) error {
+	const maxListingAge = 10 * time.Minute
+	return store.writeTombstones(ctx, references, maxListingAge)
+}
+
+func (store *Store) writeTombstones(ctx context.Context, references []Reference, maxListingAge time.Duration) error {
 	slices.SortFunc(references, func(left, right Reference) int { return left.getID().compare(right.getID()) })
 	tombstones := make([]Payload, len(references))
 	for index, reference := range references {
@@ -62,21 +69,21 @@ func (store *Store) WriteTombstones(ctx context.Context, references []Reference)
 		return err
 	}
 	var groups [][]Reference
-	for len(references) > 0 {
-		segment, count := store.findFinishedSegment(references[0].Position), 1
-		for count < len(references) && store.findFinishedSegment(references[count].Position) == segment {
+	for remaining := references; len(remaining) > 0; {
+		segment, count := store.findFinishedSegment(remaining[0].Position), 1
+		for count < len(remaining) && store.findFinishedSegment(remaining[count].Position) == segment {
 			count++
 		}
 		if segment != nil {
-			groups = append(groups, references[:count])
+			groups = append(groups, remaining[:count])
 		}
-		references = references[count:]
+		remaining = remaining[count:]
 	}
 	var failures []error
 	for _, group := range groups {
 		failures = append(failures, store.eraseInFile(group))
 	}
-	if len(groups) == 0 || store.options.Archive == nil || store.options.IsLogNode {
+	if store.options.Archive == nil || store.options.IsLogNode {
 		return errors.Join(failures...)
 	}
 	if err := store.objectMutex.LockContext(ctx); err != nil {
@@ -86,7 +93,10 @@ func (store *Store) WriteTombstones(ctx context.Context, references []Reference)
 	for _, group := range groups {
 		failures = append(failures, store.eraseInObject(ctx, group))
 	}
-	return errors.Join(failures...)
+	return errors.Join(append(failures, store.eraseInOtherObjects(ctx, references, maxListingAge, func(_ *Record, reference Reference) (bool, error) {
+		_, isErased := store.FindErasure(reference)
+		return isErased, nil
+	}))...)
 }
 
 // slotRange is the offsets of a slot in its segment.

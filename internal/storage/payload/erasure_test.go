@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -17,7 +18,10 @@ import (
 
 // useArchive returns the function that reads all objects of a new archive, which the nodes share.
 func useArchive(t *testing.T, nodes ...*testNode) (readObjects func() []byte) {
-	disk := vfs.NewMem()
+	return useArchiveOn(t, vfs.NewMem(), nodes...)
+}
+
+func useArchiveOn(t *testing.T, disk vfs.FS, nodes ...*testNode) (readObjects func() []byte) {
 	require.NoError(t, disk.MkdirAll("/bucket", 0o700))
 	for _, node := range nodes {
 		shared, err := archive.New(archive.Options{FS: disk, Directory: "/archive", URL: "file:///bucket"})
@@ -103,11 +107,15 @@ func newSiblings(t *testing.T) (first, second *testNode, readObjects func() []by
 	first, second = newTestNode(t, 1, false), newTestNode(t, 2, false)
 	readObjects = useArchive(t, first, second)
 	first.commitBatches(50)
-	second.batches = first.batches
-	require.NoError(t, errors.Join(second.getLedger().AppendCommitted(first.batches, nil), second.getLedger().Sync()))
 	first.settle()
-	second.settle()
+	second.copyLedger(first)
 	return first, second, readObjects
+}
+
+func (node *testNode) copyLedger(source *testNode) {
+	node.batches = slices.Clone(source.batches)
+	require.NoError(node.t, errors.Join(node.getLedger().AppendCommitted(source.batches, nil), node.getLedger().Sync()))
+	node.settle()
 }
 
 func TestErasureReachesTheObjectOfAnAbsentSibling(t *testing.T) {
@@ -119,6 +127,88 @@ func TestErasureReachesTheObjectOfAnAbsentSibling(t *testing.T) {
 	require.False(t, hasContent(readObjects(), committed[0]))
 	content, _ := absent.Read(committed[1].Reference, nil)
 	require.Equal(t, committed[1].Content, content)
+}
+
+func TestErasureReachesObjectsThatEndAtOtherHeights(t *testing.T) {
+	for _, segmentBytes := range [][2]int64{{1 << 10, 4 << 10}, {4 << 10, 1 << 10}, {2 << 10, 1 << 20}} {
+		replaced, successor := newTestNode(t, 1, false), newTestNode(t, 2, false)
+		replaced.options.MaxSegmentBytes, successor.options.MaxSegmentBytes = segmentBytes[0], segmentBytes[1]
+		readObjects := useArchive(t, replaced, successor)
+		replaced.commitBatches(50)
+		replaced.settle()
+		require.NoError(t, replaced.MoveToArchive(t.Context(), 0, 0, nil))
+		successor.copyLedger(replaced)
+		committed := listCommitted(replaced.batches[:40]...)
+		for index := 0; index < len(committed); index += 3 {
+			require.True(t, hasContent(readObjects(), committed[index]))
+			successor.erasePayloads(committed[index])
+			require.False(t, hasContent(readObjects(), committed[index]), "segment bytes %v: %s", segmentBytes, committed[index].Reference)
+		}
+		for index, slot := range committed {
+			if content, _ := replaced.Read(slot.Reference, nil); index%3 > 0 {
+				require.Equal(t, slot.Content, content)
+			}
+		}
+	}
+}
+
+func TestErasureRemovesDamagedAndPartialObjectsOfOtherNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		replaced, successor, bucket := newTestNode(t, 1, false), newTestNode(t, 2, false), vfs.NewMem()
+		replaced.options.MaxSegmentBytes = 1 << 10
+		readObjects := useArchiveOn(t, bucket, replaced, successor)
+		replaced.commitBatches(50)
+		replaced.settle()
+		require.NoError(t, replaced.MoveToArchive(t.Context(), 0, 0, nil))
+		successor.copyLedger(replaced)
+		names, err := bucket.List("/bucket")
+		require.NoError(t, err)
+		path := "/bucket/" + slices.Min(names)
+		object, err := durable.ReadFile(bucket, path)
+		require.NoError(t, err)
+		object[len(object)-1] ^= 1
+		require.NoError(t, errors.Join(durable.WriteFile(bucket, path, object), durable.WriteFile(bucket, path+".CRASHED.tmp", object[:len(object)-1])))
+
+		committed := listCommitted(replaced.batches...)
+		require.True(t, hasContent(object, committed[0]))
+		successor.erasePayloads(committed[0])
+		require.False(t, hasContent(readObjects(), committed[0]))
+		require.True(t, hasContent(readObjects(), committed[len(committed)/2]))
+	})
+}
+
+func TestErasureOfAnAbandonedPayloadReachesItsCopiesAndSparesTheLedgers(t *testing.T) {
+	replaced, node := newTestNode(t, 1, false), newTestNode(t, 2, false)
+	replaced.options.MaxSegmentBytes = 1 << 10
+	readObjects := useArchive(t, replaced, node)
+	replaced.commitBatches(60)
+	replaced.settle()
+	require.NoError(t, replaced.MoveToArchive(t.Context(), 0, 0, nil))
+	node.copyLedger(replaced)
+	common, abandoned := listCommitted(node.batches[:20]...), listCommitted(node.batches[20:]...)
+	unreachable := abandoned[0]
+	node.options.IsErasable = func(reference payload.Reference) bool { return reference != unreachable.Reference }
+	node.rollBack(20)
+	node.commitBatches(20)
+	node.settle()
+	require.False(t, hasContent(node.readFiles("/branches"), unreachable))
+
+	references := []payload.Reference{common[len(common)-1].Reference}
+	for index := 1; index < len(abandoned); index += 2 {
+		references = append(references, abandoned[index].Reference)
+	}
+	require.True(t, hasContent(readObjects(), abandoned[1]))
+	require.NoError(t, node.EraseAbandoned(t.Context(), references))
+	node.crash()
+	for index, slot := range abandoned[1:] {
+		require.Equal(t, index%2 == 1, hasContent(node.readFiles("/branches"), slot), slot.Reference)
+		require.False(t, index%2 == 0 && hasContent(readObjects(), slot), slot.Reference)
+	}
+	require.True(t, hasContent(readObjects(), common[len(common)-1]))
+	node.requireComplete()
+
+	node.restart(func() { node.options.IsErasable = nil })
+	require.Empty(t, node.listFiles("/branches", ""))
 }
 
 func TestLaggingSiblingNeitherUploadsAnErasedPayloadNorBelievesATombstone(t *testing.T) {

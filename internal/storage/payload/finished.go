@@ -53,7 +53,9 @@ func (content *summary) getObjectHash(start segmentStart) proof.Hash {
 	if !content.objectHash.IsZero() {
 		return content.objectHash
 	}
-	return sha256.Sum256(append(canon.AppendUvarint(nil, start.firstHeight), content.lastHeaderHash[:]...))
+	hash := proof.Hash(sha256.Sum256(append(canon.AppendUvarint(nil, start.firstHeight), content.lastHeaderHash[:]...)))
+	objectExtent{start.firstPosition, content.lastIDs[len(content.lastIDs)-1].Position, uint32(content.recordBytes)}.writeTo(&hash)
+	return hash
 }
 
 func decodeSummary(encoded []byte) (*summary, error) {

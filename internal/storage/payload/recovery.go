@@ -112,6 +112,11 @@ func (store *Store) recoverFiles() error {
 	if err := store.loadJournal(); err != nil {
 		return err
 	}
+	if store.options.IsErasable == nil {
+		if err := store.visitAbandonedFiles(store.options.FS.Remove); err != nil {
+			return err
+		}
+	}
 	saved, hasProgress, err := store.readProgress()
 	if err != nil {
 		return err
@@ -207,7 +212,7 @@ func (store *Store) reopenAbandonedSegments(openStarts []segmentStart) ([]segmen
 		if err := store.removeFiles(segment.formatName(summarySuffix)); err != nil {
 			return nil, err
 		}
-		if object != nil { // No later erasure would find it. During an outage it stays, because the node must start.
+		if object != nil { // During an outage it stays, because the node must start. EraseAbandoned then finds it.
 			_ = object.archive.RemoveObject(context.Background(), object.object.Name)
 		}
 		finished, openStarts = finished[:len(finished)-1], slices.Insert(openStarts, 0, segment.segmentStart)
@@ -274,11 +279,16 @@ func (loader *segmentLoader) loadSegment(start segmentStart) error {
 
 func (loader *segmentLoader) saveAbandoned(records []Record) error {
 	directory := loader.options.AbandonedDirectory
-	if len(records) == 0 || directory == "" || !loader.isRolledBack {
+	if len(records) == 0 || directory == "" || !loader.isRolledBack || loader.options.IsErasable == nil {
 		return nil
 	}
 	content := slices.Clone(segmentHeader)
 	for index := range records {
+		for ordinal, slot := range records[index].Payloads {
+			if !loader.options.IsErasable(slot.Reference) {
+				records[index].Payloads[ordinal] = Payload{Reference: slot.Reference, State: StateDiscarded}
+			}
+		}
 		loader.maskErased(records[index].Payloads)
 		content = records[index].Append(content)
 	}

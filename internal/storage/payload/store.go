@@ -53,6 +53,9 @@ type Options struct {
 	IsLogNode bool
 	// AbandonedDirectory, if set, receives the records of the batches that a recovery has removed from Ledger.
 	AbandonedDirectory string
+	// IsErasable reports whether a request can reach an abandoned payload. The others are not saved. If it is nil, none is saved, and
+	// Open removes those that were.
+	IsErasable func(Reference) bool
 }
 
 // Store has a slot for each payload that the batches up to its Height declare. It is safe for concurrent use.
@@ -74,8 +77,9 @@ type Store struct {
 	openFiles openFileList
 	journal   erasureJournal
 
-	// objectMutex serializes the writes of objects.
+	// objectMutex serializes the writes of objects, and guards listing.
 	objectMutex notify.Mutex
+	listing     objectListing
 	// Lock order: objectMutex, maintenanceMutex, syncMutex, writeMutex, indexMutex.
 	// maintenanceMutex serializes the changes of existing slots, of finished segments and of saved.
 	maintenanceMutex sync.Mutex

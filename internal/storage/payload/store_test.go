@@ -42,6 +42,7 @@ func newTestNode(t testing.TB, seed uint64, isLogNode bool) *testNode {
 	node.options = payload.Options{
 		FS: node.disk, Directory: "/payloads", Ledger: ledgertest.OpenStore(t, prooftest.NewGenesis(3, 1, 3)), Archive: sealed,
 		MaxSegmentBytes: 4 << 10, IsLogNode: isLogNode, AbandonedDirectory: "/branches",
+		IsErasable: func(payload.Reference) bool { return true },
 	}
 	if !isLogNode {
 		node.options.MaxOpenBytes = 64 << 10
