@@ -20,6 +20,17 @@ func (run *commandRun) reserveAutoIncrement(command txbody.ReserveAutoIncrement)
 	return err
 }
 
+// startCounter applies txbody.CreateTable.NextAutoIncrement.
+func (executor *executor) startCounter(id table.ID, firstValue uint64) error {
+	if firstValue == 0 {
+		return nil
+	}
+	if err := executor.stageSystemRow(catalog.EncodeCounterRow(id, firstValue)); err != nil || !executor.rules.StoresInitialCounterMinimum() {
+		return err
+	}
+	return executor.stageSystemRow(catalog.EncodeCounterMinimumRow(id, firstValue))
+}
+
 // advanceCounter takes count values of the table, none below minimum, for party.
 func (executor *executor) advanceCounter(party proof.PartyID, schema *table.Schema, count, minimum uint64) (first uint64, _ error) {
 	isImporter := schema.Policy.Import.Party == party && int64(executor.header.Timestamp) < schema.Policy.Import.EndTime

@@ -1,12 +1,10 @@
 package replay_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay"
@@ -54,22 +52,26 @@ func TestBoundOwnerCannotDiscardBlocksFromOtherPartiesShares(t *testing.T) {
 func TestBoundOwnerRaisesACounterThatStartedInTheUpperHalf(t *testing.T) {
 	t.Parallel()
 	const firstValue = catalog.MaxAutoIncrement/2 + 1000
-	ledger := replaytest.New(t, replaytest.Options{})
-	schema := newItemSchema("items")
-	schema.Columns[0].Type, schema.Columns[0].AutoIncrement, schema.Policy.BindsOwner = bigIntType, true, true
-	require.NoError(t, schema.Finalize())
-	ledger.CreateTable(1, newItemSchema("others")) // Creates the database.
-	ledger.RequireCommitted(ledger.RunCommands(1, txbody.CreateTable{Schema: schema, NextAutoIncrement: firstValue}))
-	command := newAlter(t, findSchema(ledger, "items"), func(*table.Schema) {})
-	command.NextAutoIncrement = firstValue + 1
-	ledger.RunCommands(1, command)
-	actual, err := catalog.ReadCounter(ledger.Store.Snapshot().GetData, command.Schema.ID)
-	require.NoError(t, err)
-	var violation error
-	if actual != command.NextAutoIncrement {
-		violation = fmt.Errorf("the counter is %d, expected %d", actual, command.NextAutoIncrement)
+	for version, expected := range map[uint32]uint64{3: firstValue, 4: firstValue + 1} {
+		ledger := replaytest.New(t, replaytest.Options{FormatVersion: version})
+		schema := newItemSchema("items")
+		schema.Columns[0].Type, schema.Columns[0].AutoIncrement, schema.Policy.BindsOwner = bigIntType, true, true
+		require.NoError(t, schema.Finalize())
+		ledger.CreateTable(1, newItemSchema("others")) // Creates the database.
+		ledger.RequireCommitted(ledger.RunCommands(1, txbody.CreateTable{Schema: schema, NextAutoIncrement: firstValue}))
+		command := newAlter(t, findSchema(ledger, "items"), func(*table.Schema) {})
+		command.NextAutoIncrement = firstValue + 1
+		ledger.RunCommands(1, command)
+		actual, err := catalog.ReadCounter(ledger.Store.Snapshot().GetData, command.Schema.ID)
+		require.NoError(t, err)
+		require.EqualValues(t, expected, actual, "format version %d", version)
+
+		// The owner still cannot discard values that another party has reserved.
+		ledger.RequireCommitted(ledger.RunCommands(2, txbody.ReserveAutoIncrement{Table: command.Schema.ID, Count: 10}))
+		command = newAlter(t, findSchema(ledger, "items"), func(*table.Schema) {})
+		command.NextAutoIncrement = firstValue + 5
+		requireAbort(t, proof.OutcomeOutOfRange, replay.DetailAutoIncrement, ledger.RunCommands(1, command))
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/bound-owner-cannot-raise-unused-counter.md", violation)
 }
 
 func TestCommandWithACounterNeedsFormatVersion3(t *testing.T) {

@@ -100,10 +100,8 @@ func (run *commandRun) createTable(schema *table.Schema, nextAutoIncrement uint6
 	if err := run.validateDefinition(nil, schema); err != nil {
 		return err
 	}
-	if nextAutoIncrement != 0 {
-		if err := run.stageSystemRow(catalog.EncodeCounterRow(schema.ID, nextAutoIncrement)); err != nil {
-			return err
-		}
+	if err := run.startCounter(schema.ID, nextAutoIncrement); err != nil {
+		return err
 	}
 	run.changedTables = append(run.changedTables, schema.ID)
 	return run.installNamedSchema(schema, 0)

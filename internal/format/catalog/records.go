@@ -47,8 +47,9 @@ func EncodeCounterMinimumRow(id table.ID, minimum uint64) Row {
 	return EncodeCounterRow(counterMinimumBase+id, minimum)
 }
 
-// ReadCounterMinimum returns the largest option AUTO_INCREMENT of the table's alterations, or 0. No node generates
-// a lower value, even from a block that it has reserved. It changes only together with the table's schema version.
+// ReadCounterMinimum returns the largest option AUTO_INCREMENT of the table's alterations and, from format version 4, of its
+// creation, or 0. No node generates a lower value, even from a block that it has reserved. It changes only together with
+// the table's schema version.
 func ReadCounterMinimum(get Getter, id table.ID) (uint64, error) {
 	values, _, err := readRow(get, Counters, newNumber(counterMinimumBase+id))
 	return values[1].Uint(), err
