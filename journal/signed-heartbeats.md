@@ -29,4 +29,4 @@ While a batch replaces a log node, a majority of the old or of the new nodes may
 ## What remains
 
 A follower signs no height below its own checkpoint of 500 ms ago. A leader can still commit with one half of its followers and sign with the other.
-Only Byzantine quorums would stop that.
+Only Byzantine quorums would stop that. The verifiers' gossip [detects it](bugs/false-heartbeat-hides-staleness.md) afterwards.

@@ -126,6 +126,24 @@ func TestSilentRollbackRaisesWithheldUntilTheProbeIsOrdered(t *testing.T) {
 	n.requireProvenFork()
 }
 
+// The whole log signs heartbeats for party2 that deny a commit of party1. Only the verifiers' gossip can refute them.
+func TestWithheldCommitMakesAPartyStale(t *testing.T) {
+	n := startNetwork(t, cluster.Options{})
+	original := n.log.GetMainBranch()
+	original.SetSilent(true)
+	frozen, err := original.RollBack(original.Store().Height())
+	require.NoError(t, err)
+	frozen.SetSilent(true)
+	n.log.Show(frozen, "party2")
+	original.SetSilent(false)
+	receipt := n.insertPrice("party1-replica1", 1)
+
+	// A node without heartbeats fetches the batch from another party, which a slow machine can cause.
+	n.WaitForStatus("party2-replica1", func(status httpapi.Status) bool { return status.Stale || status.Height >= receipt.Height })
+	n.log.Show(original)
+	n.WaitForStatus("party2-replica1", func(status httpapi.Status) bool { return !status.Stale && status.Height >= receipt.Height })
+}
+
 func TestFalseTimestampsAreFlagged(t *testing.T) {
 	for name, offset := range map[string]time.Duration{"backdated": -time.Hour, "postdated": time.Hour} {
 		t.Run(name, func(t *testing.T) {

@@ -123,6 +123,9 @@ func (receiver *statusReceiver) handleStatus(ctx context.Context, payload []byte
 	}
 	subscriber.checkForFork(peerCheckpoint{receiver.peer, reply.checkpoint})
 	subscriber.freshness.checkpoints.recordCheckpoints(membership, subscriber.config.Store.CheckpointHeight(), reply.checkpoint)
+	if details := reply.details; details != nil && details.deniedCheckpoint != nil {
+		subscriber.freshness.checkpoints.recordCheckpoints(membership, 0, details.deniedCheckpoint)
+	}
 	if reply.heartbeat == nil || receiver.kind == fetcher.Fallback {
 		return nil
 	}

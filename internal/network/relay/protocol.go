@@ -163,6 +163,8 @@ type statusDetails struct {
 	holdDuration time.Duration
 	// attestation is nil unless the heartbeat is signed, with a challenge from the subscriber's party.
 	attestation *attestation
+	// deniedCheckpoint is nil unless the log withholds a checkpoint that the server has learned from another party.
+	deniedCheckpoint *proof.Checkpoint
 }
 
 func (status status) encode() []byte {
@@ -175,6 +177,7 @@ func (status status) encode() []byte {
 		if buffer = canon.AppendBool(buffer, details.attestation != nil); details.attestation != nil {
 			buffer = details.attestation.append(buffer)
 		}
+		buffer = ledger.AppendOptionalCheckpoint(buffer, details.deniedCheckpoint)
 	}
 	return buffer
 }
@@ -190,6 +193,7 @@ func decodeStatus(payload []byte) (status, error) {
 		if reader.ReadBool() {
 			decoded.details.attestation = readAttestation(&reader)
 		}
+		decoded.details.deniedCheckpoint = ledger.ReadOptionalCheckpoint(&reader)
 	}
 	return decoded, reader.Finish()
 }

@@ -39,6 +39,34 @@ func TestHeartbeatBelowAKnownCheckpointMakesNoNodeFresh(t *testing.T) {
 	waitUntil(t, "the node follows the leader", func() bool { return replica.isCurrentWith(leader) })
 }
 
+func TestCheckpointFromAnotherPartyMakesTheSiblingsStale(t *testing.T) {
+	network := newTestNetwork(t)
+	lying, honest := network.startServer("log1"), ledgertest.OpenStore(t, network.genesis)
+	require.NoError(t, lying.store.Append(ledgertest.CommitBatch(t, honest, nil, []byte("first"))))
+	require.NoError(t, lying.store.SetCheckpoint(honest.Checkpoint()))
+	lying.startHeartbeats()
+	verifier, replica := network.startServer("party1-verifier").startSources(), network.startServer("party1-replica1").startSources()
+	waitUntil(t, "both nodes are fresh", func() bool { return verifier.IsFresh(1) && replica.IsFresh(1) })
+
+	forged := *honest.Checkpoint()
+	forged.Height++
+	verifier.RecordDeniedCheckpoint(&forged)
+	require.Nil(t, verifier.server.getDeniedCheckpoint())
+
+	withheld := ledgertest.CommitBatch(t, honest, nil, []byte("second"))
+	verifier.RecordDeniedCheckpoint(honest.Checkpoint())
+	for _, node := range []*testNode{verifier, replica} {
+		waitUntil(t, "the node refutes the heartbeats", func() bool {
+			return node.freshness.checkpoints.isRefuted(node.GetNewestConfirmation()) && !node.IsFresh(1)
+		})
+	}
+
+	require.NoError(t, lying.store.Append(withheld))
+	require.NoError(t, lying.store.SetCheckpoint(honest.Checkpoint()))
+	waitUntil(t, "both nodes are fresh again", func() bool { return verifier.IsFresh(2) && replica.IsFresh(2) })
+	require.Nil(t, verifier.server.getDeniedCheckpoint())
+}
+
 func TestOnlyACheckpointOfCurrentLogKeysRefutesAHeartbeat(t *testing.T) {
 	store := ledgertest.OpenStore(t, prooftest.NewGenesis(1, 3, 1))
 	commitLogReplacement(t, store)

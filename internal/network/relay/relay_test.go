@@ -249,7 +249,7 @@ func FuzzDecodeFrames(f *testing.F) {
 	subscriber, batches := newOfflineSubscriber(f)
 	f.Add(encodeCommit(f, subscriber, batches, 3))
 	f.Add(status{checkpoint: &proof.Checkpoint{}, heartbeat: &proof.LogHead{Height: 3}, confirmationDelay: -5}.encode())
-	f.Add(status{details: &statusDetails{attestation: &attestation{challenge: make(challenge, nonceSize), signatures: make([]proof.NodeSignature, 2)}}}.encode())
+	f.Add(status{details: &statusDetails{attestation: &attestation{challenge: make(challenge, nonceSize), signatures: make([]proof.NodeSignature, 2)}, deniedCheckpoint: &proof.Checkpoint{}}}.encode())
 	f.Add(poll{logPrefix{height: 1 << 40}, make(challenge, 2*nonceSize)}.encode())
 	f.Add(rangeRequest{3, 7, 1000}.encode())
 	batches[2].Header.Term++

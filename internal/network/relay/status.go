@@ -132,7 +132,7 @@ func (sender *statusSender) sendStatus() error {
 	reply := status{checkpoint: sender.store.Checkpoint()}
 	if sender.pending.challenge != nil {
 		sender.sentProgress = sender.getProgress()
-		reply.details = &statusDetails{progress: sender.sentProgress, holdDuration: time.Since(sender.pollTime)}
+		reply.details = &statusDetails{progress: sender.sentProgress, holdDuration: time.Since(sender.pollTime), deniedCheckpoint: sender.getDeniedCheckpoint()}
 	}
 	if heartbeat := sender.selectHeartbeat(); heartbeat != nil && heartbeat != sender.sentHeartbeat {
 		reply.heartbeat, reply.confirmationDelay = &heartbeat.LogHead, heartbeat.ConfirmedAt.Sub(sender.pollTime)

@@ -113,7 +113,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 		earlierStatements.addStatement(statement)
 	}
 	collector := &quorumCollector{environment: shared, onQuorum: onQuorum, peers: map[proof.NodeID]*peerRecord{}}
-	witness := &witness{environment: shared, observedHeads: map[observedHeadKey]observedHead{}}
+	witness := &witness{environment: shared, recordDenial: source.Subscriber.RecordDeniedCheckpoint, observedHeads: map[observedHeadKey]observedHead{}}
 	clocks := &clockMonitor{environment: shared, peerClocks: map[proof.PartyID]clockReading{}}
 	signer.onPublish = collector.acceptOwnProgress
 	receipts := &receiptChecker{shared, source.Ledger.Membership().NewTrust(), collector, witness}

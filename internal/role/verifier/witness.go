@@ -41,6 +41,8 @@ type witness struct {
 	*environment
 	// recheckReceipt is called once the ledger has reached a pending receipt's checkpoint.
 	recheckReceipt func(*proof.Receipt)
+	// recordDenial makes the party's nodes stale if a checkpoint that the log denies is authentic.
+	recordDenial func(*proof.Checkpoint)
 
 	mutex         sync.Mutex
 	observedHeads map[observedHeadKey]observedHead
@@ -105,6 +107,9 @@ func (witness *witness) checkObservedHeads(confirmations ...relay.Confirmation) 
 			witness.recheckReceipt(observedHead.receipt)
 		} else if !isAhead {
 			witness.forkDetector.CheckPeerCheckpoint(key.node, &observedHead.checkpoint.Checkpoint)
+		}
+		if isAhead && observedHead.isDeniedBy(confirmation) {
+			witness.recordDenial(&observedHead.checkpoint.Checkpoint)
 		}
 		isPending := isAhead || key == ownKey && !confirmation.ConfirmedAt.After(observedHead.seenAt)
 		if observedHead.isDeniedBy(confirmation) && witness.probe == nil && !witness.forkDetector.IsForked() {
