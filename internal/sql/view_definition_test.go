@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/sql/ddl"
 	"github.com/vinterhall/vinterdb/internal/sql/parse"
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
@@ -236,7 +235,7 @@ func TestComparingFunctionsAndUsingRefuseTwoCollations(t *testing.T) {
 		query := "SELECT quantity FROM products JOIN stock ON " + condition
 		assertStatementError(t, fixture.db, query, "Error 1267")
 		fixture.storeView("earlier", query, "")
-		require.Equal(t, "40", sqltest.QueryText(t, fixture.db, "SELECT quantity FROM earlier"), query)
+		assertStatementError(t, fixture.db, "SELECT quantity FROM earlier", "Error 1267")
 	}
 	assertStatementError(t, fixture.db, "SELECT quantity FROM products JOIN stock USING (sku)", "Error 1267")
 }
@@ -266,19 +265,41 @@ func TestViewOfAnEarlierReleaseAggregatesAndJoinsTwoCollations(t *testing.T) {
 	assertStatementError(t, fixture.db, "SELECT total FROM earlier", "Error 1267")
 }
 
-func TestViewWithoutResolvedNamesUnitesTwoCollationsByBytes(t *testing.T) {
+func TestViewWithoutResolvedNamesRefusesWhatItsReleasesEvaluatedDifferently(t *testing.T) {
 	fixture := newViewFixture(t, "CREATE TABLE products (sku VARCHAR(20) PRIMARY KEY) COLLATE utf8mb4_general_ci", "INSERT INTO products VALUES ('a')",
-		"CREATE TABLE stock (sku VARCHAR(20) PRIMARY KEY) COLLATE utf8mb4_unicode_ci", "INSERT INTO stock VALUES ('A')")
-	fixture.storeView("earlier", "SELECT sku FROM products UNION SELECT sku FROM stock", "")
-	var violation error
-	if rowCount := sqltest.QueryText(t, fixture.db, "SELECT COUNT(*) FROM earlier"); rowCount != "1" {
-		require.Equal(t, "2", rowCount) // That is the result in the previous release.
-		violation = fmt.Errorf("the view has %s rows, expected 1 as in the release that stored it", rowCount)
+		"CREATE TABLE stock (code VARCHAR(20) PRIMARY KEY) COLLATE utf8mb4_unicode_ci", "INSERT INTO stock VALUES ('A')")
+	for _, query := range []string{
+		"SELECT sku FROM products UNION SELECT %s FROM stock",
+		"SELECT sku FROM products EXCEPT SELECT %s FROM stock",
+		"SELECT DISTINCT CONCAT(sku, %s) FROM products, stock",
+		"SELECT COALESCE(sku, %s) AS mixed FROM products, stock GROUP BY mixed",
+		"SELECT sku FROM products, stock ORDER BY CONCAT(sku, %s)",
+		"SELECT MAX(CONCAT(sku, %s)) FROM products, stock",
+		"SELECT COUNT(DISTINCT CONCAT(sku, %s)) FROM products, stock",
+		"SELECT GROUP_CONCAT(sku ORDER BY CONCAT(sku, %s)) FROM products, stock",
+		"SELECT RANK() OVER (ORDER BY CONCAT(sku, %s)) FROM products, stock",
+		"SELECT MIN(CONCAT(sku, %s)) OVER () FROM products, stock",
+		"SELECT GREATEST(sku, %s) FROM products, stock",
+		"SELECT sku FROM products WHERE EXISTS (SELECT 1 FROM stock WHERE INSTR(sku, %s))",
+		"SELECT sku FROM products WHERE sku LIKE (SELECT %s FROM stock)",
+		"SELECT sku FROM products, stock WHERE COALESCE(sku, '') = %s",
+	} {
+		fixture.storeView("earlier", fmt.Sprintf(query, "code"), "")
+		assertStatementError(t, fixture.db, "SELECT * FROM earlier", "Define the view again with COLLATE")
+		fixture.storeView("earlier", fmt.Sprintf(query, "code COLLATE utf8mb4_general_ci"), "")
+		sqltest.ExecuteAll(t, fixture.db, "SELECT * FROM earlier")
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/upgrade-breaks-views.md", violation)
+	for query, expected := range map[string]string{
+		"SELECT sku FROM products UNION ALL SELECT code FROM stock":             "| a |\n| A |\n",
+		"SELECT CONCAT(sku, code) FROM products, stock":                         "| aA |\n",
+		"SELECT sku FROM products JOIN stock ON UPPER(TRIM(sku)) = LOWER(code)": "| a |\n",
+	} {
+		fixture.storeView("earlier", query, "")
+		require.Equal(t, expected, formatRows(fixture.db.Query("SELECT * FROM earlier")), query)
+	}
 }
 
-func TestViewOfTheSecondReleaseComparesBytesWithARowSubquery(t *testing.T) {
+func TestViewWithoutResolvedNamesComparesBytesWithARowSubquery(t *testing.T) {
 	fixture := newViewFixture(t, "CREATE TABLE codes (id INT PRIMARY KEY, a VARCHAR(9) COLLATE utf8mb4_0900_ai_ci, b VARCHAR(9) COLLATE utf8mb4_general_ci)",
 		"INSERT INTO codes VALUES (1, 'a', 'A'), (2, 'a', 'a')")
 	fixture.storeView("earlier", "SELECT id FROM codes WHERE (a, id) = (SELECT b, id FROM codes other WHERE other.id = codes.id)", "")

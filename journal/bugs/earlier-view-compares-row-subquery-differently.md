@@ -7,4 +7,4 @@
 - **Cause:** The comparison took the first column's collation, where f674e1a compared bytes.
 - **Fix:** In such a view, `chooseComparisonCollation` compares bytes if two collations conflict and an operand comes from a row subquery. A first version missed `<` and `IN`, where `shareOperands` replaces the subquery by a reference. That reference now has the subquery's name.
 - **Cost:** None. [Some forms](upgrade-breaks-views.md) behave as in f416a5f instead.
-- **Test:** `TestViewOfTheSecondReleaseComparesBytesWithARowSubquery` in `internal/sql/view_definition_test.go`.
+- **Test:** `TestViewWithoutResolvedNamesComparesBytesWithARowSubquery` in `internal/sql/view_definition_test.go`.

@@ -160,6 +160,9 @@ func (from *fromBinder) bindView(view *catalog.View, asOf *scalar.Expr, alias st
 	}
 	leaveView, specification := binder.enterStoredView(view), GetViewSpecification(statement)
 	bound, err := binder.bindTableQuery(inner, specification.ViewExpr, specification.Columns)
+	if err == nil && binder.unresolvedView != nil {
+		err = checkViewCollations(bound.node)
+	}
 	leaveView()
 	if err != nil {
 		return relation{}, err

@@ -129,10 +129,7 @@ func chooseComparisonCollation(operands []*Expr) (table.Collation, error) {
 	merged, err := mergeCollations(operands)
 	if err == nil && merged.coercibility == coercibilityNone {
 		if column := findFirstTextColumn(operands); column != nil && column.AcceptsMixedCollations {
-			if slices.ContainsFunc(operands, isRowSubquery) {
-				return table.CollationBinary, nil // As in release 0.2.0.
-			}
-			return column.Collation, nil
+			return chooseViewCollation(operands, column)
 		}
 		first, last := operands[0].Type.getCollation(), operands[len(operands)-1].Type.getCollation()
 		err = sqlerror.NewError(codeCollationMismatch, "Illegal mix of collations %s and %s in a comparison", first.collation, last.collation)
@@ -152,23 +149,6 @@ func getSubqueryName(operand *Expr) string {
 		return operand.Name
 	}
 	return ""
-}
-
-func isRowSubquery(operand *Expr) bool { return getSubqueryName(operand) == NameRowSubquery }
-
-// findFirstTextColumn returns the type of the leftmost column that gives operands their collation, or nil.
-// It skips subqueries, whose collation release 0.2.0 ignored.
-func findFirstTextColumn(operands []*Expr) *Type {
-	for _, operand := range operands {
-		if !operand.Type.isIn(familyString) || operand.Type.Coercibility > CoercibilityColumn || getSubqueryName(operand) != "" {
-			continue
-		} else if operand.Type.Coercibility == CoercibilityColumn && (operand.Type.AcceptsMixedCollations || operand.IsColumn()) {
-			return &operand.Type
-		} else if column := findFirstTextColumn(operand.Args); column != nil {
-			return column
-		}
-	}
-	return nil
 }
 
 // deriveCollation returns the collation of a string that is computed from operands.
