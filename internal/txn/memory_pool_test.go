@@ -1,12 +1,10 @@
 package txn
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -33,19 +31,16 @@ func TestOversizedTransactionIsTooLargeWhileAnotherHoldsMemory(t *testing.T) {
 	require.ErrorIs(t, insertRowSequence(oversized, database.schema, oversizedRowCount), ErrTransactionTooLarge)
 }
 
-func TestOversizedTransactionIsTooLargeWhileOthersHoldALargeShare(t *testing.T) {
-	database, options := newSeededDatabase(t), Options{MemoryPool: &memorybudget.Pool{Limit: smallPoolBytes}}
-	others := memorybudget.Reservation{Pool: options.MemoryPool}
-	require.True(t, others.GrowTo(smallPoolBytes/3))
-	transaction := Begin(database.Store, options)
-	defer transaction.Close()
-	violation := insertRowSequence(transaction, database.schema, oversizedRowCount)
-	if errors.Is(violation, ErrTransactionTooLarge) {
-		violation = nil
-	} else {
-		require.ErrorIs(t, violation, ErrOverloaded)
+func TestOversizedTransactionIsTooLargeUnlessOthersHoldMostOfThePool(t *testing.T) {
+	database := newSeededDatabase(t)
+	for heldBytes, expected := range map[int64]error{smallPoolBytes / 3: ErrTransactionTooLarge, smallPoolBytes / 2: ErrTransactionTooLarge, smallPoolBytes * 2 / 3: ErrOverloaded} {
+		options := Options{MemoryPool: &memorybudget.Pool{Limit: smallPoolBytes}}
+		others := memorybudget.Reservation{Pool: options.MemoryPool}
+		require.True(t, others.GrowTo(heldBytes))
+		transaction := Begin(database.Store, options)
+		require.ErrorIs(t, insertRowSequence(transaction, database.schema, oversizedRowCount), expected, "others hold %d bytes", heldBytes)
+		transaction.Close()
 	}
-	bugtest.ExpectFailure(t, "journal/bugs/oversized-transaction-in-shared-pool.md", violation)
 }
 
 func TestUndoneStatementReleasesPoolMemory(t *testing.T) {

@@ -201,9 +201,6 @@ func (transaction *Transaction) startWrite(kind txbody.WriteKind, schema *table.
 	return write, nil
 }
 
-// poolShareDivisor derives the size of a large share of Options.MemoryPool from its limit.
-const poolShareDivisor = 4
-
 func (transaction *Transaction) reserveWriteMemory(addedBytes int) error {
 	size := transaction.estimateMemory() + int64(addedBytes)
 	if transaction.memory.GrowTo(size) {
@@ -213,8 +210,8 @@ func (transaction *Transaction) reserveWriteMemory(addedBytes int) error {
 	if size > limit { // No retry can succeed.
 		return fmt.Errorf("%w: the old and new versions of its rows exceed the node's SQL pool of %d bytes", ErrTransactionTooLarge, limit)
 	}
-	// Only growing to the limit shows whether the transaction fits, so small shares of others do not stop it.
-	if excessBytes := limit / poolShareDivisor; size > limit-excessBytes && transaction.memory.GrowBeyondLimit(size, excessBytes) {
+	// Only growing to the limit shows whether the transaction fits, so the others do not stop one that holds most of the pool.
+	if half := limit / 2; size > half && transaction.memory.GrowBeyondLimit(size, half) {
 		return nil
 	}
 	return fmt.Errorf("%w: the open transactions hold more than %d bytes of rows", ErrOverloaded, limit)
@@ -364,6 +361,7 @@ func (transaction *Transaction) RollbackTo(savepoint Savepoint) {
 
 // releaseBaseRows drops the committed rows that no write needs, if no read needs them either or they take a large share of the pool.
 func (transaction *Transaction) releaseBaseRows() {
+	const largeShareDivisor = 4
 	for _, accessed := range transaction.tables {
 		unwrittenBytes := int64(0)
 		for _, row := range accessed.rows {
@@ -373,7 +371,7 @@ func (transaction *Transaction) releaseBaseRows() {
 		}
 		if pool := transaction.memory.Pool; accessed.isFullyRead {
 			transaction.dropUnwrittenRows(accessed)
-		} else if pool != nil && unwrittenBytes > pool.Limit/poolShareDivisor {
+		} else if pool != nil && unwrittenBytes > pool.Limit/largeShareDivisor {
 			transaction.coalesceReads(accessed)
 		}
 	}
