@@ -320,3 +320,23 @@ func TestFailedReloadLeavesTheDatabaseUnchanged(t *testing.T) {
 		})
 	}
 }
+
+// This is the procedure of docs/guide/clients.md.
+func TestDumpInAnotherDatabaseReplacesTheTablesAtomically(t *testing.T) {
+	db := sqltest.NewNetwork(t, nil).StartNode(1, nil).OpenDB("")
+	db.SetMaxOpenConns(1)
+	for database, id := range map[string]string{"shop": "1", "staging": "2"} {
+		sqltest.ExecuteAll(t, db, "CREATE DATABASE "+database+" POLICY (SELECT BY ALL)", "USE "+database, dumpSettings,
+			"CREATE TABLE items (id INT PRIMARY KEY, order_id INT, FOREIGN KEY (order_id) REFERENCES orders (id))", "INSERT INTO items VALUES ("+id+", "+id+")",
+			"CREATE TABLE orders (id INT PRIMARY KEY)", "INSERT INTO orders VALUES ("+id+")",
+			"CREATE VIEW ids AS SELECT items.id, orders.id AS order_id FROM items, orders", "SET unique_checks = 1, foreign_key_checks = 1")
+	}
+	const replacement = "RENAME TABLE shop.items TO previous.items, shop.orders TO previous.orders, staging.items TO shop.items, staging.orders TO shop.orders"
+	sqltest.ExecuteAll(t, db, "CREATE DATABASE previous POLICY (SELECT BY ALL)")
+	assertStatementError(t, db, replacement+", staging.notes TO shop.notes", "Error 1146")
+	require.Equal(t, "1 1", sqltest.QueryText(t, db, "SELECT * FROM shop.ids"))
+
+	sqltest.ExecuteAll(t, db, replacement, "DROP DATABASE staging", "DROP DATABASE previous", "INSERT INTO shop.orders VALUES (3)", "DELETE FROM shop.orders WHERE id = 3")
+	require.Equal(t, "2 2", sqltest.QueryText(t, db, "SELECT * FROM shop.ids"))
+	assertStatementError(t, db, "INSERT INTO shop.items VALUES (3, 1)", "Error 1452")
+}
