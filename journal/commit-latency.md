@@ -37,7 +37,7 @@ since every receiver's core is asleep, and no step dominates.
 Not built: forwarding to siblings before verifying, and writing to sockets from the consensus goroutine. Each could save about 0.1 ms. The
 first lets the log's garbage reach every node of a party, and the second lets a slow peer block the log.
 
-## A second pass
+## Further changes
 
 Serial commits took 2.4 ms, 5.5 times as long as on one MariaDB server. The first guess was signature checks, but those already use
 precomputed tables. `perf` on back-to-back commits showed something else: 17 to 23% of each node's samples were in the Go runtime's monitor thread, which

@@ -411,3 +411,30 @@ run warms up with a million new rows, then measures 6.4 million `trade` transact
 
 The first column is from three runs, and the others from one, on a 32-core VM that other benchmarks shared, fewest during the last column.
 The [journal](version-1-figures.md#cost-by-row-count) has all runs.
+
+## Fault suite
+
+These are [the long runs](../docs/internals/testing.md#fault-suite). With `-seed 26`, release 0.3.0 had no violation in the runs of this table. Release 0.4.0 had none in the light run and the one with membership changes, with `-seed 41`.
+
+| Load | Arguments | Cores | Faults | Transactions |
+|---|---|--:|--:|--:|
+| Light, every scenario | `-activation-faults 19` | 8 | 45 | Over 35,725 |
+| Heavy | As above, with `-load-faults 54` | 32 | 54 | 473,479 |
+| Peak, with one party | As above | 32 | 18 | 805,085 |
+
+The peak rate was last recorded with `-seed 25`: 23,328 commits a second.
+
+## Differential tests
+
+A run of 31 minutes on four shared cores, with MySQL 8.4.2, compared these statements:
+
+| Generator | Compared | Equal to MySQL | Third server agrees; MySQL has another result | Third server agrees; MySQL fails | Mismatch |
+|---|--:|--:|--:|--:|--:|
+| Queries | 552,149 | 549,629 | 492 | 2,025 | 3 |
+| Queries with `-all-forms` | 159,609 | 157,694 | 1,079 | 835 | 1 |
+| Equality chains | 151,500 | 151,406 | 94 | 0 | 0 |
+| Writes | 252,880 | 252,852 | 14 | 11 | 3 |
+| Total | 1,116,138 | 1,111,581 | 1,679 | 2,871 | 7 |
+
+One of the [seven mismatches](differential-testing.md#the-long-run) was a defect of VinterDB, which is fixed. Three were defects of MySQL, and three had an unspecified result,
+in a form that the generator avoids: several order-dependent windows over duplicate rows.

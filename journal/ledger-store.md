@@ -49,7 +49,7 @@ segments, which have equal names and different contents. A random ID in both dir
 ## Later changes
 
 **Zero filling, for small batches only** (22eefcf). It doubles the bytes written, which does not matter while a batch has at most 4 KiB. Together with keeping small
-records in memory until the sync, it shortens [a lone commit](commit-latency.md#a-second-pass). Recovery continues in a tail of zeros, since no record can hide there.
+records in memory until the sync, it shortens [a lone commit](commit-latency.md#further-changes). Recovery continues in a tail of zeros, since no record can hide there.
 
 **Smaller syncs on party nodes** (5ae9c36). At 50,000 tx/s with seven nodes on one disk, 0.1 to 0.8% of a log node's syncs took over 16 ms, and none over 64. The four
 party nodes each synced 10 MB once a second, at the same moment. Outside the product, on a loaded 8-core VM, three writers synced 50 KB every 5 ms beside four such nodes.

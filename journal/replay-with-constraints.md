@@ -85,7 +85,7 @@ In a profile of one replica node under `bench --constraints`, the unique checks 
 idempotency key 2.8%. Scans of an unused unique key now use the hashes; we did not time that alone. The extra `SET` also costs a pair of socket calls, and
 those were 21% over all statements.
 
-## The second pass
+## Further changes
 
 At 1bad7f4 replay took 27 to 31 µs, and the profile was flat: no function had over 6%. Most of it waits for memory, and on these VMs even a prefetch instruction
 stalls, probably on its address translation. The table has µs per transaction of the affected functions, from single profiles with 3 transactions per signature.

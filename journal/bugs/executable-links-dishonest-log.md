@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** the project's own review (known issue K38).
+- **Found by:** the project's own review.
 - **Symptom:** The executable that runs production nodes included code that signs forks.
 - **Cause:** `vinterdb demo` forked the log of its temporary network in its own process.
 - **Fix:** The demo is the executable `vinterdb-demo`, which `vinterdb demo` executes from its own directory.
