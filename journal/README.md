@@ -7,9 +7,9 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | Area | Entry | Subject |
 |---|---|---|
 | Whole system | [baseline](baseline.md) | The first working version and its cost |
-| | [version-1-figures](version-1-figures.md) | All figures of the last release of format version 1 |
+| | [version-1-figures](version-1-figures.md) | All figures of release 0.2.0 |
 | | [earlier-figures](earlier-figures.md) | All figures of releases 0.3.0 and 0.4.0 |
-| | [release-comparison](release-comparison.md) | What became slower than that release, and runs beside MariaDB and MySQL |
+| | [release-comparison](release-comparison.md) | What became slower in release 0.3.0 than in 0.2.0, and runs beside MariaDB and MySQL |
 | | [end-to-end-throughput](end-to-end-throughput.md) | What limits one party's throughput |
 | | [consortium-scale](consortium-scale.md) | Running forty parties |
 | | [commit-path](commit-path.md) | Early batches, two streams and slow siblings at forty parties |

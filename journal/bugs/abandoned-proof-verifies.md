@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** false proof
-- **Found by:** the project's own records (K8), and reproduced by an independent model-run test of auditing (report audit/k08).
+- **Found by:** the project's own records, and reproduced by an independent model-run test of auditing.
 - **Symptom:** It accepted retired keys and abandoned epochs, with no way to exclude them.
 - **Cause:** It did not implement trusted statements.
 - **Fix:** It takes `--trusted-statement`. Without a statement no offline checker can reject such a proof: the genesis file and the proof are the same bytes before and after the recovery.

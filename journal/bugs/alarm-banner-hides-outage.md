@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of the console (report console/13).
+- **Found by:** an independent model-run test of the console.
 - **Symptom:** With an active alarm, the banner did not say that writes or proofs had stopped.
 - **Cause:** The alarm's notice replaced that of the outage.
 - **Fix:** The banner has both.

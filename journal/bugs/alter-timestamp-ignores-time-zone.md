@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of SQL results (report sql/03).
+- **Found by:** an independent model-run test of SQL results.
 - **Symptom:** Under `+02:00`, every converted value moved by two hours.
 - **Cause:** Replay converts in UTC, and the origin accepted the statement in any zone.
 - **Fix:** The origin refuses the conversion unless the session is in UTC, and names both alternatives. Converting in a named zone would make the zone

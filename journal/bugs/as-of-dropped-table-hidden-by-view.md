@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of SQL results (report sql/08).
+- **Found by:** an independent model-run test of SQL results.
 - **Symptom:** A past read returned other rows once a view had replaced the table.
 - **Cause:** The current views were searched before the past catalog.
 - **Fix:** A table of the selected height takes precedence.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of transactions (report transactions/18).
+- **Found by:** an independent model-run test of transactions.
 - **Symptom:** A single node generated the ID of a deleted row.
 - **Cause:** Only INSERT told the allocator about explicit values.
 - **Fix:** Updates do too, and each reservation starts above the largest stored value in the common range.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of transactions (report transactions/01).
+- **Found by:** an independent model-run test of transactions.
 - **Symptom:** With upserts that named existing IDs on two nodes, each INSERT consumed 1,048,576 values.
 - **Cause:** A value in a later block discarded the node's own block, and each quick reservation doubled the block size.
 - **Fix:** The ID of an existing row discards nothing. Any other discard for another node's block resets the size.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of open leads (report leads/17).
+- **Found by:** an independent model-run test of open leads.
 - **Symptom:** After a history file was lost, an extension exited with 0 and `restore` failed.
 - **Cause:** An extension checked only the heights that it copied.
 - **Fix:** Before it writes the manifest, `backup` rehashes every stored batch, version and result. Checking only that the files exist would have missed damaged ones.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** hang
-- **Found by:** an independent model-run test of open leads (report leads/18).
+- **Found by:** an independent model-run test of open leads.
 - **Symptom:** The command held the directory's lock without end, so no other backup could run.
 - **Cause:** Only the auditor's requests had a stall timeout.
 - **Fix:** That timeout belongs to the HTTP client of all commands.

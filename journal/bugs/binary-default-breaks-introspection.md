@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of frameworks (report frameworks/11).
+- **Found by:** an independent model-run test of frameworks.
 - **Symptom:** Django failed with a decoding error in every later migration of the table.
 - **Cause:** The literal's bytes were copied into a text result.
 - **Fix:** Such a literal is stored and printed in hexadecimal, in defaults and CHECK constraints.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of auditing (report audit/10).
+- **Found by:** an independent model-run test of auditing.
 - **Symptom:** The checker asked for a new proof, but the node returned the same one.
 - **Cause:** A countersigned receipt stayed in the cache until another height took its slot.
 - **Fix:** A newer statement replaces the cached one.

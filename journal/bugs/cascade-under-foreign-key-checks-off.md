@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of transactions and one of clients (reports transactions/06 and clients/01).
+- **Found by:** an independent model-run test of transactions and one of clients.
 - **Symptom:** A `--replace` dump loaded without an error, emptied a table with `ON DELETE CASCADE` and cleared a column with `SET NULL`.
 - **Cause:** The setting postponed only restricting actions, and only inside a transaction.
 - **Fix:** It disables all referential actions. Replay still aborts a transaction that leaves an orphan.

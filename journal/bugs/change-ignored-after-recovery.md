@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** security
-- **Found by:** an independent model-run test of backup, upgrade, membership and recovery (report operations/06).
+- **Found by:** an independent model-run test of backup, upgrade, membership and recovery.
 - **Symptom:** A node that was revoked in the new epoch kept receiving rows. Key changes on the abandoned branch were also undone without notice.
 - **Cause:** The endpoint's membership still counted the abandoned changes, so the next recorded one did not look newer.
 - **Fix:** The membership of a pending recovery is provisional, and the ledger's replaces it. A party whose node changes are abandoned gets the alarm

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of auditing (report audit/12).
+- **Found by:** an independent model-run test of auditing.
 - **Symptom:** After one update of 20,000 rows of 1 KB, `changes` was refused for any range with that height.
 - **Cause:** A list holds whole old and new rows, and its smallest unit was a height.
 - **Fix:** A document can be one of any number of equal parts of each table's versions. The checker derives a part's indexes from the countersigned version counts,

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of connectors (report connectors-17).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** The constraint was dumped as a string, and the load failed after it had dropped the table.
 - **Cause:** The library's formatter never quotes a name for an @.
 - **Fix:** Checks and policies are stored and printed with such names quoted.

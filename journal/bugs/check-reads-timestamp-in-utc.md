@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of frameworks (report frameworks/14).
+- **Found by:** an independent model-run test of frameworks.
 - **Symptom:** Outside UTC, `CHECK (placed <= deadline)` admitted a row that a query found with `placed > deadline`.
 - **Cause:** Replay has no time zone, and `lower` treated TIMESTAMP and DATETIME as one type in checks.
 - **Fix:** A check may not depend on the zone. A literal that is compared with a TIMESTAMP column is stored with an offset, and other such conditions

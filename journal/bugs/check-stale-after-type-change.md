@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** independent model-run tests of SQL results and transactions (reports sql/01 and transactions/08).
+- **Found by:** independent model-run tests of SQL results and transactions.
 - **Symptom:** After MODIFY or CONVERT TO, the constraint admitted rows that violate its text, and refused valid ones.
 - **Cause:** The compiled form contains scales and collations, and ALTER TABLE recompiled only policy checks.
 - **Fix:** ALTER TABLE compiles each affected constraint again, and its job checks the rows. CREATE TABLE ... LIKE compiles all of them.

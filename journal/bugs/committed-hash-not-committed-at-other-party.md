@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of the core under faults (report faults/12).
+- **Found by:** an independent model-run test of the core under faults.
 - **Symptom:** The same node's `ledger.transactions` listed the hash as committed.
 - **Cause:** The hash index held only the node's own party, and a miss was final.
 - **Fix:** The index holds all parties. A node rebuilds an index that an earlier release has written.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of the console (report console/14).
+- **Found by:** an independent model-run test of the console.
 - **Symptom:** A contended row left the Transactions page when its table was rewritten.
 - **Cause:** Its table ID was looked up in the newest catalog only.
 - **Fix:** It is also looked up at the height of the winning transaction.

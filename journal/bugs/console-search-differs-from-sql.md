@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** independent model-run tests of the console and of open leads (reports console/04 and leads/25).
+- **Found by:** independent model-run tests of the console and of open leads.
 - **Symptom:** A text search missed accented matches, and ENUM and JSON ranges were wrong.
 - **Cause:** The search ignored the collation, and compared member numbers and JSON text.
 - **Fix:** It uses the collation and the members' text, and refuses to compare or sort JSON. A date before the last searched column of an index matched only midnight; it now matches its whole day.

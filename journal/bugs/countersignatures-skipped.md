@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of auditing (report audit/k41).
+- **Found by:** an independent model-run test of auditing.
 - **Symptom:** The intervals of its oldest key stayed unsigned.
 - **Cause:** Each rotation overwrote `KEY_FILE.previous`, the only copy of the earlier key.
 - **Fix:** A rotation copies all of a verifier's earlier keys into the new key file, so a backup of that file suffices. The check that delayed a second rotation was removed.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of the operator's tools (report operator/07).
+- **Found by:** an independent model-run test of the operator's tools.
 - **Symptom:** The report named a removed party as the creator after a quorum had admitted another one under its name.
 - **Cause:** The first creation is no entry of the list, and only entries were searched for imposed keys.
 - **Fix:** The creator is searched too.

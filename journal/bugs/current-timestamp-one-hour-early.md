@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of SQL results (report sql/11).
+- **Found by:** an independent model-run test of SQL results.
 - **Symptom:** During the repeated hour, a TIMESTAMP default stored the first occurrence of the local time.
 - **Cause:** The instant was converted to local time and back. A literal with an offset took the same path.
 - **Fix:** Both convert directly to TIMESTAMP. That includes an explicit NOW(), where MySQL is an hour early, so that `created <= NOW()` holds for a

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of clients (report clients/18).
+- **Found by:** an independent model-run test of clients.
 - **Symptom:** Its `LOCK TABLES` failed with 1235.
 - **Cause:** The lock was accepted only under `unique_checks = 0`, which such a dump does not set.
 - **Fix:** The lock is always accepted, and also lets an oversized INSERT be split.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of SQL results (report sql/13).
+- **Found by:** an independent model-run test of SQL results.
 - **Symptom:** Subtracting the parameter `0E-8` changed the last digits of an amount.
 - **Cause:** Parameters were parsed as literals, where an exponent selects DOUBLE.
 - **Fix:** A DECIMAL parameter is always exact.

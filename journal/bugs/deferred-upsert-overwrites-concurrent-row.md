@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of open leads (report leads/01).
+- **Found by:** an independent model-run test of open leads.
 - **Symptom:** As in [the retried form](upsert-overwrites-row-with-generated-id.md), but without any abort.
 - **Cause:** Replay cannot tell a generated key from a given one, and matched it with the concurrent row.
 - **Fix:** A statement that may be deferred records the absence of each generated ID as a read. Replay is unchanged.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** independent model-run tests of auditing and of guards (reports audit/04 and guards/10).
+- **Found by:** independent model-run tests of auditing and of guards.
 - **Symptom:** `tables` listed the table, but no spelling of its name selected it.
 - **Cause:** Each reader split the name at its first dot.
 - **Fix:** `table.SplitQualifiedName` accepts backquotes, for proofs, the feed, the history functions, the importer, `user grant` and tokens. Printed names have backquotes where they would be ambiguous.

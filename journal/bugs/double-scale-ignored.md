@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of SQL results (report sql/06).
+- **Found by:** an independent model-run test of SQL results.
 - **Symptom:** A `DOUBLE(8,2)` column stored 19.999.
 - **Cause:** The schema format has no precision for these types, and the declaration dropped it.
 - **Fix:** The declaration fails with error 1235, which names DECIMAL and the plain type. MySQL deprecates the syntax, so it did not justify a change

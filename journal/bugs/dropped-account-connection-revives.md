@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** security
-- **Found by:** an independent model-run test of guards and stress (report guards/08).
+- **Found by:** an independent model-run test of guards and stress.
 - **Symptom:** The old connection got the new account's privileges and could set its password.
 - **Cause:** A session identified its account by name.
 - **Fix:** Each node numbers the successive accounts of a name, by reading every version of the account record since its last read. The record's format is unchanged, so earlier releases still read it.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of clients (report clients/09).
+- **Found by:** an independent model-run test of clients.
 - **Symptom:** After the load, `||` meant OR and a quoted column was a string.
 - **Cause:** The view's text was printed without the mode that it needs.
 - **Fix:** Printing uses backquotes, single quotes, `OR` and `CONCAT`, and checks that the result parses to a tree of the same shape.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** security
-- **Found by:** an independent model-run test of connectors (report connectors/05).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** A table that only its owner could write became writable by every party once it was loaded into `trade`.
 - **Cause:** `SHOW CREATE TABLE` printed only the rules that differed from the source database's present defaults.
 - **Fix:** It prints every restriction, and an inherited `OWNER` as `OWNER`.

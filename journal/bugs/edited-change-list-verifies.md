@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** false proof
-- **Found by:** the project's own records (K6), and reproduced by an independent model-run test of auditing (report audit/k06).
+- **Found by:** the project's own records, and reproduced by an independent model-run test of auditing.
 - **Symptom:** The report said INCOMPLETE, but a script saw success.
 - **Cause:** A gap failed only under `--require-complete`.
 - **Fix:** That flag is true by default, for `verify` and for `changes`. The error names each gap.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** crash
-- **Found by:** an independent model-run test of open leads (report leads/06).
+- **Found by:** an independent model-run test of open leads.
 - **Symptom:** The verifier exited with "the archive is unavailable", and again after each restart. Any party could cause that with a key of its own.
 - **Cause:** Replay prefetched the key from its expired bucket, which only the archive has, although it never reads that bucket.
 - **Fix:** The prefetcher skips expired buckets, by the same test with which sealing selects them.

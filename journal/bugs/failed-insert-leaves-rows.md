@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of documented behavior (report documented/02).
+- **Found by:** an independent model-run test of documented behavior.
 - **Symptom:** Under `unique_checks = 0`, an INSERT of 25,001 rows failed with 1062 and stored 25,000.
 - **Cause:** Each chunk was checked only when its turn came.
 - **Fix:** All chunks first run in one transaction that is rolled back, with the foreign key checks that replay would make after each.

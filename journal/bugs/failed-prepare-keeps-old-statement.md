@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report connectors/10).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** `EXECUTE` ran an earlier DELETE instead of failing.
 - **Cause:** The old statement was replaced only on success.
 - **Fix:** It is removed first, as in MySQL.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of storage (report storage/16).
+- **Found by:** an independent model-run test of storage.
 - **Symptom:** After a transient full disk and a restart, lookups gave error 1105.
 - **Cause:** `Close` synced the index after the failure, and so stored a partly written run in the manifest.
 - **Fix:** An index that has failed is never synced, so it reopens at its last complete state.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report clients/08).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** The restart began later.
 - **Cause:** No cursor was saved in the first second.
 - **Fix:** It is saved before any output.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** hang
-- **Found by:** an independent model-run test of connectors (report connectors-08).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** It reconnected every 5 s.
 - **Cause:** The timeout covered a whole line.
 - **Fix:** It covers one read.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report leads/23).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** A power loss could skip events.
 - **Cause:** The output was only flushed.
 - **Fix:** A regular file is synced first.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of clients (report clients/20).
+- **Found by:** an independent model-run test of clients.
 - **Symptom:** After `ab-1` became `AB-1`, a copy that stores rows under their key held both.
 - **Cause:** Both spellings have one encoded key, so the change is one row version.
 - **Fix:** Every change list shows it as a delete and an insert. Both count as one event in a cursor, so stored cursors keep their meaning.

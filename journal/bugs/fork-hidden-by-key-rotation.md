@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of auditing (report audit/01).
+- **Found by:** an independent model-run test of auditing.
 - **Symptom:** Two parties returned different rows for one key, without an alarm or a stale label, 30 s after they were reconnected. The same held for a verifier added, or a party admitted or removed, on one branch.
 - **Cause:** The transport accepted only the keys of the node's own ledger, so the gossip handshake failed and no checkpoints were compared.
 - **Fix:** A handshake that fails over a key starts a [comparison](../gossip.md#nodes-with-different-memberships), which is open to the keys of every branch and gives each side the means to prove the fork.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of auditing (report audit/14).
+- **Found by:** an independent model-run test of auditing.
 - **Symptom:** Gossip worked, yet two parties served different rows without any alarm.
 - **Cause:** The node with the longer ledger could not verify a checkpoint of the new log node and discarded the error. The other node dropped the longer checkpoint because a replaced key had signed it.
 - **Fix:** Both cases start a [comparison](../gossip.md#nodes-with-different-memberships), in which checkpoints carry their key changes. The branch without the replacement stops its writes, because its own quorum approved the new key and one of its log nodes signed beside it. A posted receipt is also compared with its own key changes.

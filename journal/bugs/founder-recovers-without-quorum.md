@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of backup, upgrade, membership and recovery (report operations/17).
+- **Found by:** an independent model-run test of backup, upgrade, membership and recovery.
 - **Symptom:** A founder that had admitted two parties submitted a recovery with its own approval alone, and both discarded countersigned rows without
   an alarm.
 - **Cause:** A node verified the approvals against the chain that came with the recovery, and never compared that chain with its own.

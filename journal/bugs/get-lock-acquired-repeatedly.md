@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of transactions (report transactions/17).
+- **Found by:** an independent model-run test of transactions.
 - **Symptom:** `RELEASE_LOCK` left the lock held.
 - **Cause:** Listing the rows to lock ran the query's side effects.
 - **Fix:** The listing runs none.

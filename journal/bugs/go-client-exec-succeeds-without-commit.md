@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of the clients (report clients/16).
+- **Found by:** an independent model-run test of the clients.
 - **Symptom:** Three INSERTs returned no error and stored nothing.
 - **Cause:** A reply without a receipt row was taken for a write that changed nothing.
 - **Fix:** It is an error, and the connection is discarded.

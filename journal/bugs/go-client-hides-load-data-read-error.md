@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of the clients (report clients/26).
+- **Found by:** an independent model-run test of the clients.
 - **Symptom:** A truncated gzip stream committed half of its rows, with a receipt and no error.
 - **Cause:** The driver ends the file normally after a read error. The client took the error for a lost reply and found the commit. The server also sent a receipt row where the protocol allows none.
 - **Fix:** The client runs `LOAD DATA` in a transaction, which a read error ends. The server answers `LOAD DATA` with an OK packet.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report connectors/15).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** After a lost connection, only the rest of the stream was committed, and the call succeeded.
 - **Cause:** Every statement was retried.
 - **Fix:** A `LOAD DATA` from a reader is sent once.

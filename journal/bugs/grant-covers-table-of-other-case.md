@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** security
-- **Found by:** an independent model-run test of guards and stress (report guards/11).
+- **Found by:** an independent model-run test of guards and stress.
 - **Symptom:** A grant on `łódź` also applied to the separate table `Łódź`.
 - **Cause:** Grants and tokens folded more letters than the catalog does.
 - **Fix:** Both use the catalog's folding.

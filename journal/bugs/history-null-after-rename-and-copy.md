@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of SQL results (report sql/04).
+- **Found by:** an independent model-run test of SQL results.
 - **Symptom:** All earlier values of the column were missing, without a warning.
 - **Cause:** Columns were matched only within one table ID.
 - **Fix:** They are followed across rewrites.

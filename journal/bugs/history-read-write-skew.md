@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of documented behavior (report documented/06).
+- **Found by:** an independent model-run test of documented behavior.
 - **Symptom:** Each saw no acceptance in the other offer's `LEDGER_HISTORY` and accepted its own.
 - **Cause:** History functions recorded no read.
 - **Fix:** `LEDGER_HISTORY` records a read of its key, `LEDGER_CHANGES` without a past last height one of the table, and `ledger.policies` one of the catalog. Reads of the other `ledger` tables are still not validated: most change with every batch.

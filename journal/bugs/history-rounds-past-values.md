@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of SQL results (report sql/05).
+- **Found by:** an independent model-run test of SQL results.
 - **Symptom:** 10.2549 appeared as 10.25, without a warning.
 - **Cause:** The conversion to the present type rounded.
 - **Fix:** A value that the conversion would change is reported as not fitting.

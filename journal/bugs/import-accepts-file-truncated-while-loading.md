@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report connectors-18).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** Rows were missing and a price was cut.
 - **Cause:** The passes were not compared.
 - **Fix:** Each block must match the hash of its first read.

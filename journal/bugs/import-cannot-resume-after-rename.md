@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of the fixes to storage and tools (report checkstore/05).
+- **Found by:** an independent model-run test of the fixes to storage and tools.
 - **Symptom:** It stops with "Unknown column" and writes nothing.
 - **Cause:** The overlap check reads the table `AS OF` an earlier height with the present column names.
 - **Fix:** The check reads the table with its present definition, and `LEDGER_CHANGES`, which follows renamed columns.

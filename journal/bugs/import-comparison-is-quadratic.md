@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** hang
-- **Found by:** an independent model-run test of the fixes to the client and the importer (report checkclient/02).
+- **Found by:** an independent model-run test of the fixes to the client and the importer.
 - **Symptom:** With 20 defaulted columns and half of the cells empty, repeating an import of 30,000 rows has no result in 100 s. No release had this bug.
 - **Cause:** Each row of the table was hashed once for each pattern of empty cells in the file.
 - **Fix:** Literal defaults are compared as values. Columns with computed defaults are the levels of a trie, so a lookup visits only matching prefixes. A first version listed all matching lines for each row, and exceeded 30 s for rows that differ only in 20 computed columns. They are now listed only if the first is taken.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of the fixes to storage and tools (report checkstore/02).
+- **Found by:** an independent model-run test of the fixes to storage and tools.
 - **Symptom:** Committed rows without a key are inserted again, with exit code 0. With short values such as 0.1, the import is refused.
 - **Cause:** Keys and samples use the value after rounding to the column's type.
 - **Fix:** Keys are derived under the definition that the table had when the import began, which `SHOW CREATE TABLE ... AS OF` supplies.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of the fixes to the client and the importer (report checkclient/04).
+- **Found by:** an independent model-run test of the fixes to the client and the importer.
 - **Symptom:** After `MODIFY` drops `NOT NULL` from a column whose cells are empty, an appended file without a key is stored again with exit code 0, and the resume of an unchanged file is refused.
 - **Cause:** An empty cell was compared as `NULL` under the present definition, although the earlier one had stored its default.
 - **Fix:** Each definition resolves empty cells with its own nullability and default. Definitions that differ only in a default are distinct.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report clients/04).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** Committed rows were sent again.
 - **Cause:** Keys hashed column names and typed literals.
 - **Fix:** Keys are derived under the definition that the table had when the import began.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** the project's own records (report K16).
+- **Found by:** the project's own records.
 - **Symptom:** Imported rows were sent again.
 - **Cause:** An edit changes the idempotency keys.
 - **Fix:** A file with a keyless row is refused if any unsent row equals a row of the table, as it is or as it was inserted. An earlier attempt refused only large overlaps, compared texts that differed for large and small DOUBLE values, and ignored the present rows; an independent model-run test of imports duplicated rows through each gap.

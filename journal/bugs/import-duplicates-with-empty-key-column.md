@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report clients/05).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** Updated rows were inserted again.
 - **Cause:** A key in the header was assumed to reject duplicates.
 - **Fix:** Every row must have a key.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report clients/11).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** `120,-` was stored as -120.
 - **Cause:** Any trailing dash was a sign.
 - **Fix:** Such a cell is refused. An ordinal such as `1.` does not set the decimal mark.

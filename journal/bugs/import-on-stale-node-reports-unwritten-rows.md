@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report clients/30).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** It exited 0 with an empty table.
 - **Cause:** Keys were chosen from a stale lookup.
 - **Fix:** `FindReceipt` refuses a stale answer.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report leads/12).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** `14:00-18:00` became the next morning.
 - **Cause:** Any offset was valid.
 - **Fix:** Offsets are bounded, and a negative one needs seconds, a preceding space or the ISO form.

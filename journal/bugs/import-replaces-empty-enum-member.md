@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report leads/14).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** It became NULL or the default.
 - **Cause:** Only text and SET could be empty.
 - **Fix:** An ENUM with that member can be too.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of the fixes to storage and tools (report checkstore/03).
+- **Found by:** an independent model-run test of the fixes to storage and tools.
 - **Symptom:** It exited 0 with 29 of 30 rows absent.
 - **Cause:** One matching sample was enough to resume if the table was as large as the first chunk.
 - **Fix:** Resuming requires that the table holds the values of every imported row.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report clients/22).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** All rows were reported as imported earlier.
 - **Cause:** One equal key counted as the earlier import.
 - **Fix:** Resuming requires that the table holds the values of every imported row. If it was truncated and the rows have unique keys, the import starts over.

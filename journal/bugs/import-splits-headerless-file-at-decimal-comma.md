@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report clients/12).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** `birch;41,50` got the price 50.
 - **Cause:** The first fitting separator won.
 - **Fix:** A tie is refused.

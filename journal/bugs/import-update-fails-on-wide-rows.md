@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of connectors (report clients/10).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** Error 1197.
 - **Cause:** Chunks had a fixed size.
 - **Fix:** A chunk is halved until it fits. A part's key covers the rows up to its last one.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report leads/13 and connectors-11).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** Two lines ended in one row.
 - **Cause:** The primary key was never assigned.
 - **Fix:** It is assigned if another key can match. Unique keys with columns outside the file are not checked for duplicates.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** independent model-run tests of SQL results and transactions (reports sql/21 and transactions/12).
+- **Found by:** independent model-run tests of SQL results and transactions.
 - **Symptom:** `'expired' IN ('all', status)` was true for every row, so a DELETE emptied the table.
 - **Cause:** Every constant was converted to a member number, which is 0 for all non-members. Constants next to a YEAR column were likewise all
   expanded to years.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of connectors (report leads/16).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** It said to omit `--restart`.
 - **Cause:** It assumed a commit.
 - **Fix:** It says that nothing was imported, or names the key to resolve.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of auditing (report audit/11).
+- **Found by:** an independent model-run test of auditing.
 - **Symptom:** The exit code was 1 instead of 2.
 - **Cause:** It parsed the HTML file as JSON.
 - **Fix:** It reports HTML as unsupported.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of old and large networks (report thresholds/05).
+- **Found by:** an independent model-run test of old and large networks.
 - **Symptom:** One row of 256 KiB with 2,000 counter updates took 500 MiB on a joined node and 1 MiB on its sibling.
 - **Cause:** The last versions of each table, up to 2,047, arrive with the join plan, and were appended without references to earlier ones.
 - **Fix:** They share values with each other. A repair must reproduce each record's length, so the join stores the first index of each table in which it did so. States that an earlier release joined lack that entry and are repaired as before.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** hang
-- **Found by:** an independent model-run test of storage (report storage/15).
+- **Found by:** an independent model-run test of storage.
 - **Symptom:** The sibling and the verifier both refused the join plan, and the node retried for as long as the quorum was absent.
 - **Cause:** A plan starts at the conflict window of the last quorum statement. The verifier had sealed beyond that height and treated sealed as pruned.
 - **Fix:** A verifier builds such a plan from its archive.

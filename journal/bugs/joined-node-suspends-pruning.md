@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of storage (report storage/12).
+- **Found by:** an independent model-run test of storage.
 - **Symptom:** The node logged "pruning is suspended" with a missing offsets file.
 - **Cause:** A log that starts at a block boundary has no first chunk, but the chunk list always names one, and `DiscardBefore` tried to split it.
 - **Fix:** An absent first chunk has nothing to discard.

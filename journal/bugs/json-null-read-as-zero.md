@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of frameworks (report frameworks/01).
+- **Found by:** an independent model-run test of frameworks.
 - **Symptom:** `CASE JSON_EXTRACT(...) WHEN 'null'` matched the JSON string instead of the JSON null. FIELD took any two words for equal.
 - **Cause:** CASE used the rule of `=`. In CASE, BETWEEN and FIELD, MySQL compares a JSON value as a number or as its text.
 - **Fix:** The three follow that rule.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of frameworks (report frameworks/02).
+- **Found by:** an independent model-run test of frameworks.
 - **Symptom:** A `range` lookup was empty, and a DELETE outside the range removed the rows inside it.
 - **Cause:** The same as [in CASE](json-null-read-as-zero.md).
 - **Fix:** BETWEEN compares the JSON value as a number or as its text.

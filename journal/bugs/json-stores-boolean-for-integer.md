@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of frameworks (report frameworks/13).
+- **Found by:** an independent model-run test of frameworks.
 - **Symptom:** The member was `true` where MySQL stores 1, so a comparison with 1 failed.
 - **Cause:** The mark for truth values passed through conditional expressions, unions, subqueries, derived tables and window functions.
 - **Fix:** Only a literal or a predicate itself has the mark.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of backup, upgrade, membership and recovery (report operations/11).
+- **Found by:** an independent model-run test of backup, upgrade, membership and recovery.
 - **Symptom:** The submission failed with "id=8 is or was in use".
 - **Cause:** The proposal and the added node both took the lowest unused ID.
 - **Fix:** Proposals skip the 1,000 lowest unused IDs, which ends accidental collisions. From format version 3, a quorum can set an administration key that a node has taken

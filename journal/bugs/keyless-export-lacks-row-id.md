@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of the operator's tools (report operator/11).
+- **Found by:** an independent model-run test of the operator's tools.
 - **Symptom:** Applying the change list to the export kept deleted rows and old versions.
 - **Cause:** The procedure matched rows by `_row_id`, which the CSV file omits.
 - **Fix:** The CSV rendering is frozen, so the procedure for such tables matches `old_values`. Equal rows are interchangeable, so the result is exact. No code changed.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** hang
-- **Found by:** the project's own measurements (report K22).
+- **Found by:** the project's own measurements.
 - **Symptom:** A statement could outlast `KILL` by more than a second.
 - **Cause:** Neither library call takes a context.
 - **Fix:** A long call runs in its own goroutine, and a canceled statement returns without it. At most four such goroutines finish in the background, so that repeated cancellations cannot accumulate work and memory.

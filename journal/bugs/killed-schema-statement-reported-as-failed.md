@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of the core under faults (reports faults/14 and clients/23).
+- **Found by:** an independent model-run test of the core under faults.
 - **Symptom:** After `KILL QUERY`, the Go client returned an ordinary error, and the index was built.
 - **Cause:** The end of the wait for the job had error 1317, which clients take for a failure.
 - **Fix:** It is error 1180, with the transaction's hash.

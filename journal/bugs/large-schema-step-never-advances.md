@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** hang
-- **Found by:** an independent model-run test of thresholds (report thresholds/01).
+- **Found by:** an independent model-run test of thresholds.
 - **Symptom:** `CREATE INDEX` processed no row while the ledger kept growing.
 - **Cause:** Reading that many keys used up the step's work before its first row.
 - **Fix:** Proposals and new genesis files refuse more than 16,384. Format version 3 also caps a step at that number, which frees a network that has set more.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of transactions (report transactions/04).
+- **Found by:** an independent model-run test of transactions.
 - **Symptom:** An autocommit INSERT stored NULL, and a transaction that the server retried stored the receipt of its hidden attempt.
 - **Cause:** The session cleared or replaced its last transaction before the statement ran.
 - **Fix:** Every attempt sees the value from before the transaction. A transaction whose writes change nothing clears it.

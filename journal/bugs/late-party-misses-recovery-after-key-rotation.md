@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of earlier leads (report leads/04).
+- **Found by:** an independent model-run test of earlier leads.
 - **Symptom:** The party stayed in the old epoch, read the abandoned branch without a label and committed on it.
 - **Cause:** It knew none of the other verifiers' keys, so no connection could carry the recovery.
 - **Fix:** The [comparison](../gossip.md#nodes-with-different-memberships) carries recoveries. The search for the common height accepts any key at a member's address, because it verifies every batch.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of documented limits (report documented/04).
+- **Found by:** an independent model-run test of documented limits.
 - **Symptom:** The client decoded UTF-8 results as latin1.
 - **Cause:** The server ignored the character set of the handshake.
 - **Fix:** On such a connection, non-ASCII text in a statement or a parameter fails with error 1235 until SET NAMES. Refusing the

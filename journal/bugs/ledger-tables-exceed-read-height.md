@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of earlier leads (report leads/26).
+- **Found by:** an independent model-run test of earlier leads.
 - **Symptom:** Both changed within a `READ ONLY` transaction.
 - **Cause:** They read the node's newest state.
 - **Fix:** Accounts come from the statement's snapshot. Countersignatures and `ledger.parties` stop at its height. A signature of an earlier interval can still arrive during a transaction, because signatures are not part of the state.

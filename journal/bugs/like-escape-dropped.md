@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of SQL results (report sql/02).
+- **Found by:** an independent model-run test of SQL results.
 - **Symptom:** A prepared DELETE with `LIKE 'TMP\_%'` also deleted rows without the underscore. Views, defaults and ENUM members were affected too.
 - **Cause:** Two pieces of code decoded strings. The template kept the backslash, as MySQL does, and the SQL library's tokenizer removed it.
 - **Fix:** The parser doubles that backslash before the library reads the text.

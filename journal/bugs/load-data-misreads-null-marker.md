@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report leads/15).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** Results differed from MySQL in quotes and without an escape character.
 - **Cause:** The reader applied the importer's rule.
 - **Fix:** That rule moved to the importer.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of earlier leads (report leads/20).
+- **Found by:** an independent model-run test of earlier leads.
 - **Symptom:** `GET_LOCK` failed while the log was paused, then committed, and blocked others until its lease ended.
 - **Cause:** The holder released only locks whose acquisition was confirmed.
 - **Fix:** It also releases unconfirmed ones. An acquisition that commits only after the connection has closed still lasts for its lease of 15 s.

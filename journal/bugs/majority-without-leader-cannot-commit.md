@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of faults (report faults/03, with known bug K26).
+- **Found by:** an independent model-run test of faults.
 - **Symptom:** Every write failed for as long as that one link was down. A very slow link had the same effect.
 - **Cause:** Submissions and heartbeats used only the direct connection to the leader.
 - **Fix:** The transport tunnels the TLS connection through another log node when a direct dial fails or takes over 1 s. A handover was rejected: it cannot serve two nodes that lack different links, and it would let a party depose leaders.

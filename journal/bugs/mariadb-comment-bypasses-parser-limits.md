@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** crash
-- **Found by:** an independent model-run test of connectors (report connectors-06).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** A long expression in `/*M! ... */` overflowed the node's stack. A short one was executed in prepared statements.
 - **Cause:** The limits count the tokens of the project's lexer, and the library's tokenizer read more: in that comment, after `//*`, in quoted
   variable names and after an invalid hexadecimal digit. It also read `@'a'` as NULL with an alias.

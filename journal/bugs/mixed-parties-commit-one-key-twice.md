@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of the clients (report clients/29).
+- **Found by:** an independent model-run test of the clients.
 - **Symptom:** Each start of the application wrote as the party that answered first.
 - **Cause:** `Open` returned at the first current node.
 - **Fix:** It waits for every node's first probe. A node that is down at that time is checked when it returns.

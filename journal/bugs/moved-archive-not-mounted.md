@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of storage (report storage/08).
+- **Found by:** an independent model-run test of storage.
 - **Symptom:** A start with the new URL raised `corrupt_state`, and new objects went to the empty mount point.
 - **Cause:** The node wrote a marker at every new URL.
 - **Fix:** It writes one only at its first URL. A later location must have received the marker with the objects.

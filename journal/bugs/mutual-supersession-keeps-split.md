@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of the fixes to fork recovery (report checkfork/03).
+- **Found by:** an independent model-run test of the fixes to fork recovery.
 - **Symptom:** One party followed recovery B, which superseded A, while the others followed A. It refused A even after all parties had renewed A with
   `--supersede B`, and raised no `conflicting_recovery`. No release has this bug; f416a5f has the split, but no `renew`.
 - **Cause:** A node refused a superseded recovery without reading its new authorization.

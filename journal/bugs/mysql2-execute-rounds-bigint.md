@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of the fixes to expressions (report checksql/01). No release has the bug.
+- **Found by:** an independent model-run test of the fixes to expressions. No release has the bug.
 - **Symptom:** `SET v = v + ?` and `SET v = COALESCE(v, ?)` with a small integer rounded values above 2^53.
 - **Cause:** mysql2 sends an integer as a DOUBLE unless its placeholder is described as an integer, and every placeholder was described as a string.
 - **Fix:** Placeholders are described as BIGINT to mysql2, which applies that only to integers and booleans. Other drivers may enforce the type, so their description is unchanged.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** crash
-- **Found by:** an independent model-run test of guards and stress (report guards/01).
+- **Found by:** an independent model-run test of guards and stress.
 - **Symptom:** Eight views, each within the limits, ended the process of any node that listed their columns. Repeated expansions used unlimited memory.
 - **Cause:** The limits on expression depth and query depth multiplied, and expanded views were charged to nothing.
 - **Fix:** The binder limits the sum of the depths along each path, through views, common tables and aliases. Expansions have a size limit, and count toward the statement's memory and the plan cache.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of auditing (report audit/13).
+- **Found by:** an independent model-run test of auditing.
 - **Symptom:** After more than 256 intervals without a quorum and a restart, proofs of absence at countersigned heights got status 503.
 - **Cause:** The key index persisted its oldest recent layout, which by then was newer than the quorum's.
 - **Fix:** It persists the quorum's layout.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** hang
-- **Found by:** an independent model-run test of operations (report operations/04).
+- **Found by:** an independent model-run test of operations.
 - **Symptom:** A party's first replica node stayed without heartbeats although its verifier was current.
 - **Cause:** A node followed only the log nodes that it knew and the siblings ranked before it.
 - **Fix:** A node without heartbeats takes batches from its party's other nodes and from any verifier, also one whose key it does not know yet. It verifies them as usual and takes no heartbeats from those sources.

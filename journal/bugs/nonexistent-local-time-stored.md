@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of SQL results (report sql/14).
+- **Found by:** an independent model-run test of SQL results.
 - **Symptom:** 02:30 on the first day of daylight saving time became 03:00.
 - **Cause:** Assignments used the conversion of queries, which maps a skipped time to the transition.
 - **Fix:** The assignment fails with error 1292, as in MySQL.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of backup, upgrade, membership and recovery (report operations/18).
+- **Found by:** an independent model-run test of backup, upgrade, membership and recovery.
 - **Symptom:** It stayed stale and logged "unknown configuration action tag=9".
 - **Cause:** The commit frame of the old batches carried all later changes, one of which the node could not decode.
 - **Fix:** The frame ends with the last change of the log keys, which is all that its checkpoint needs.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of storage (report storage/04).
+- **Found by:** an independent model-run test of storage.
 - **Symptom:** A query `AS OF` a height before a `TRUNCATE` ended with error 1105, "entry has no row".
 - **Cause:** The scan's own entries are pinned, but each row is a new lookup in the primary index, which the sweep had deleted.
 - **Fix:** That lookup goes to the verifier once the table is pruned, as a point read does.

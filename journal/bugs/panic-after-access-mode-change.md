@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** crash
-- **Found by:** an independent model-run test of transactions (report transactions/19).
+- **Found by:** an independent model-run test of transactions.
 - **Symptom:** The connection closed after `SET SESSION TRANSACTION READ WRITE` in a read-only transaction.
 - **Cause:** Writes checked the session's default mode instead of the open transaction's.
 - **Fix:** The mode is fixed when the transaction starts.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of transactions (report transactions/14).
+- **Found by:** an independent model-run test of transactions.
 - **Symptom:** 600 children of one 100 KB row failed with 1197.
 - **Cause:** Replay looked the parent up, and charged for it, for every child.
 - **Fix:** Under format version 3 a transaction or job step remembers the parents that it has found.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of the core under faults (report record/03).
+- **Found by:** an independent model-run test of the core under faults.
 - **Symptom:** The client lost its connection and could not tell which rows had committed.
 - **Cause:** The node waited only for running commits, while the statement waited to retry a refused one.
 - **Fix:** The stop also waits for such a statement, which ends at the first refusal.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of the fixes to expressions (report checksql/03). No release has the bug.
+- **Found by:** an independent model-run test of the fixes to expressions. No release has the bug.
 - **Symptom:** `UPDATE CHECK (NEW.terms <=> OLD.terms)` gave error 1235, also in a dump.
 - **Cause:** Every comparison of JSON was refused, because replay compares the text.
 - **Fix:** A policy compares text byte for byte, so it accepts `=`, `<>` and `<=>` of two JSON columns.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of documented behavior (report documented/01).
+- **Found by:** an independent model-run test of documented behavior.
 - **Symptom:** A repeated handler found its row and wrote nothing, so its committed key stayed on the pooled connection. The next, unrelated INSERT was acknowledged as a repetition.
 - **Cause:** The ledger did not say which statements a key had committed, so every statement matched.
 - **Fix:** From format version 3 the body has an encrypted record of the statements and their results, and another request gets error 1440; see [the design](../unknown-outcomes.md#answering-a-repetition). A commit without a record is compared by its writes, which reveals another table or row, but not another update of the same row.

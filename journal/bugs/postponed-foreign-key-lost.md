@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of documented behavior (report documented/05).
+- **Found by:** an independent model-run test of documented behavior.
 - **Symptom:** After `CREATE TABLE` under `foreign_key_checks = 0` and a kill of the origin, the table had no foreign key.
 - **Cause:** The key stayed in the connection's memory until the setting was 1 again.
 - **Fix:** Format version 3 stores it at once as an [unvalidated key](../unvalidated-foreign-keys.md), by name if its parent is absent. Under version 2 the key is added and validated at once, or refused with 1235.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** crash
-- **Found by:** an independent model-run test of power losses (report documented/08).
+- **Found by:** an independent model-run test of power losses.
 - **Symptom:** All configuration files had 0 bytes, and the network did not start.
 - **Cause:** Each start truncated and rewrote them without a sync.
 - **Fix:** A configuration is written to a temporary file, synced and renamed.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of the fixes to storage and tools (report checkstore/04).
+- **Found by:** an independent model-run test of the fixes to storage and tools.
 - **Symptom:** Repeating an import without a key with the earlier executable stores every row twice.
 - **Cause:** That executable looks only for version 1 keys.
 - **Fix:** The unreleased version 2 keys are removed, so both executables derive the same keys.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** security
-- **Found by:** an independent model-run test of open leads (report leads/22).
+- **Found by:** an independent model-run test of open leads.
 - **Symptom:** An account with `PROCESS` saw another session's `IDENTIFIED BY` clause.
 - **Cause:** The list showed the whole rest of the packet, and hid an account statement only once it ran.
 - **Fix:** The list shows the first statement alone, and a placeholder if that has a password clause.

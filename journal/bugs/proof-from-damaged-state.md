@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** a developer, while looking for other forms of report storage/01.
+- **Found by:** a developer, while looking for other forms of a storage bug.
 - **Symptom:** With stored data that did not match its statement, a verifier answered with a proof that failed at the auditor like a forgery.
 - **Cause:** Paths were copied from the trees unchecked.
 - **Fix:** The verifier verifies each proof of rows, changes, tables or transactions before it responds, and otherwise answers with status 500. It verifies an export while streaming, so damage there ends the stream with an error.

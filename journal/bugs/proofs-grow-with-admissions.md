@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of thresholds (report thresholds/04).
+- **Found by:** an independent model-run test of thresholds.
 - **Symptom:** At 40 admitted parties, a list of 700 changes had 75 MB, and a receipt about 107 kB.
 - **Cause:** A document carries the approved changes that lead from the genesis file to its signers, and each submission had its own copy.
 - **Fix:** From format version 3 on, a submission refers to an earlier equal list. Each document still has the chain once, because a checker that trusts only the genesis file needs every quorum's approvals.

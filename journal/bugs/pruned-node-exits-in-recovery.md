@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** crash
-- **Found by:** an independent model-run test of backup, upgrade, membership and recovery (report operations/21).
+- **Found by:** an independent model-run test of backup, upgrade, membership and recovery.
 - **Symptom:** The node exited with "this node has pruned the requested history" while its verifier was rolling back too.
 - **Cause:** The rollback read a pruned value through the verifier, and its failure was fatal.
 - **Fix:** A rollback that needs unreachable history gives way to a rebuild of the state from peers.

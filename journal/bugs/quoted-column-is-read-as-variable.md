@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report connectors-16).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** Queries and dumps had NULL for the column, and a DELETE with IS NULL removed every row.
 - **Cause:** The syntax tree does not record quotes.
 - **Fix:** The parser marks the references that were quoted, also in the column list of LOAD DATA.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of earlier tests' open leads (report leads/28).
+- **Found by:** an independent model-run test of earlier tests' open leads.
 - **Symptom:** Its data directory had no `default-retention` file.
 - **Cause:** A node writes that file only if it finds no ledger, and `log rebuild` creates the ledger first.
 - **Fix:** `log rebuild` writes the file.

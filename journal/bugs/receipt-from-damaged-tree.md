@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of storage (report storage/09).
+- **Found by:** an independent model-run test of storage.
 - **Symptom:** The receipt came without an error and failed verification.
 - **Cause:** The builder did not check its paths.
 - **Fix:** It checks the log paths against the checkpoint and the statement, and the result path against the statement.

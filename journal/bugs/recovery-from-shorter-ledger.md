@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of backup, upgrade, membership and recovery (report K3).
+- **Found by:** an independent model-run test of backup, upgrade, membership and recovery.
 - **Symptom:** Five rows were abandoned although the proposing verifier could reach two longer ledgers.
 - **Cause:** `proposal create recover-fork` consulted only its own node.
 - **Fix:** It asks every node for its checkpoint, and refuses if an authentic one is higher, unless `--allow-data-loss` is given.

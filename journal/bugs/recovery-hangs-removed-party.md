@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** hang
-- **Found by:** an independent model-run test of the fixes to fork recovery (report checkfork/02).
+- **Found by:** an independent model-run test of the fixes to fork recovery.
 - **Symptom:** Once the remaining parties had recovered the log, the removed party could not read its rows, even after a restart. No release has this form.
   A party admitted on the abandoned branch waited in the same way.
 - **Cause:** At start-up a node asks its peers where its ledger leaves the surviving branch. Every member refuses the key of a party that is not a member.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of earlier leads (report leads/07).
+- **Found by:** an independent model-run test of earlier leads.
 - **Symptom:** The party kept serving and extending the abandoned branch without an alarm.
 - **Cause:** The nodes of the surviving branch refused its keys, so no connection could carry the evidence or the recovery.
 - **Fix:** The [comparison](../gossip.md#nodes-with-different-memberships) gives recoveries to a key of any branch, so the party leaves the abandoned log.

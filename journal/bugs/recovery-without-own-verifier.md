@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of operations (report operations/03).
+- **Found by:** an independent model-run test of operations.
 - **Symptom:** A replica node kept acknowledging commits on the abandoned log, and discarded them when its verifier returned.
 - **Cause:** Recoveries and evidence reached a replica node only from its own verifier.
 - **Fix:** Every replica node runs a [comparison](../gossip.md#nodes-with-different-memberships) with one verifier per second, each in turn. It does so always, because its own verifier may run and still be cut off from the others.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report connectors/14), and an independent model-run test of the fixes to expressions (report checksql/05).
+- **Found by:** an independent model-run test of connectors, and an independent model-run test of the fixes to expressions.
 - **Symptom:** A table allowed only drafts to be inserted, and held a signed row. Its dump dropped and created the table, and then failed with 1142. The old rows remained in the history. `CREATE BY` and `REFERENCES BY` could likewise fail the `CREATE TABLE` after the drop.
 - **Cause:** The server sees a dump's rows as ordinary inserts by the loading party, and its `DROP TABLE` before it can know what follows.
 - **Fix:** In a dump, `DROP TABLE` and `DROP DATABASE` plan each table's printed definition and apply the recompiled policy and checks to its present rows, and fail if either is refused. They also authorize the foreign keys in both directions, the views and the database; `DROP VIEW` does likewise. `CREATE` suffices for the dump's `LOCK TABLES` and `DISABLE KEYS`. A first version missed those privileges, the recompiled checks and the policies that the dump restores, as an independent model-run test showed. Such a dump cannot load unchanged. An exemption for a table's first rows would let any creator forge other parties' rows under a policy that appears to exclude that. If the server postponed the policy until the rows end, an interrupted load would silently leave the owner unrestricted. `docs/guide/policies.md` gives the procedure, which sets the policy after the load, visibly in the history.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of operations (report operations/16).
+- **Found by:** an independent model-run test of operations.
 - **Symptom:** `SHOW CREATE TABLE ... AS OF` showed `INSERT BY NONE` instead of the removed party.
 - **Cause:** The names came from the newest membership.
 - **Fix:** They come from the membership of that height.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of documented behavior (report documented/07).
+- **Found by:** an independent model-run test of documented behavior.
 - **Symptom:** `LEDGER_RECEIPT` failed with "the party has no verifier" while that verifier ran.
 - **Cause:** A node that had received the batch of its party's removal no longer accepted its own party's keys.
 - **Fix:** The last nodes of a removed party stay each other's peers.

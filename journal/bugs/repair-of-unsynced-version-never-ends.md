@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** hang
-- **Found by:** an independent model-run test of storage (report storage/17).
+- **Found by:** an independent model-run test of storage.
 - **Symptom:** The node waited for a peer for ever and logged "has no version index".
 - **Cause:** The failed store reopens at its last sync point, which lacks the version. `Repair` returned an error that counted as the peer's.
 - **Fix:** Such a version needs no repair, because replay writes it again.

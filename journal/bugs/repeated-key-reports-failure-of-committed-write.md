@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of the clients (report clients/13).
+- **Found by:** an independent model-run test of the clients.
 - **Symptom:** The repeated function saw the first call's write and returned "sold out".
 - **Cause:** The key was looked up only before the first attempt.
 - **Fix:** Every attempt starts with a lookup. A call under the caller's key that commits nothing resolves the key before it returns, or returns `*UnknownOutcomeError`.

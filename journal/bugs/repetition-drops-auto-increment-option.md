@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of the core under faults (report faults/10).
+- **Found by:** an independent model-run test of the core under faults.
 - **Symptom:** The origin died during the statement's job. The repetition succeeded, and later IDs were far below the option's value.
 - **Cause:** The option is a second transaction, which a repetition skipped.
 - **Fix:** A repetition applies the option, and a failure of that step is error 1180. The Go client repeats the statement after a lost reply. From format version 3, the schema command carries the value, and replay raises the counter when the schema takes effect, so the receipt covers the option and a failed job leaves the counter alone. Earlier versions are frozen and cannot express that: there, only a repetition completes the option.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of the core under faults (reports faults/06 and transactions/02).
+- **Found by:** an independent model-run test of the core under faults.
 - **Symptom:** After an ignored duplicate, a caught error or a savepoint, each repeated INSERT returned its neighbor's ID.
 - **Cause:** The index of a proposed row was used as an index into the committed inserts.
 - **Fix:** A repetition returns the recorded results. Without a record, rows are matched by their content, and an ID that the writes do not show gives error 1440.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of transactions (report transactions/03).
+- **Found by:** an independent model-run test of transactions.
 - **Symptom:** The first attempt took 101. Its repetition and the next request both got 102.
 - **Cause:** The repetition ran on the first attempt's row and kept the value, although its write was discarded.
 - **Fix:** A repetition returns the recorded value. Without a record it computes the value on the commit's snapshot.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of backup, upgrade, membership and recovery (report operations/09).
+- **Found by:** an independent model-run test of backup, upgrade, membership and recovery.
 - **Symptom:** After `replace-log` on a forked log, one party read without the stale label and reused a saved primary key.
 - **Cause:** The stored evidence was verified against the newest log keys, so retiring one signer voided it.
 - **Fix:** A node stores the epoch as forked once it is caught up, or once it sees a replacement whose ledger time follows the proof. Only a recovery

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** independent model-run tests of SQL results, transactions and open leads (reports sql/17, transactions/09 and leads/08).
+- **Found by:** independent model-run tests of SQL results, transactions and open leads.
 - **Symptom:** A DELETE by key removed a row that the same condition did not select in a query. A policy that forbade raising a JSON price admitted
   100 after 50.
 - **Cause:** `lower` translated every comparison, and replay holds JSON as a string. The test that compared the two evaluators had no JSON column.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of connectors (report connectors/09).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** A transaction that filled `max_transaction_bytes` was rolled back at `COMMIT`. No release has the bug.
 - **Cause:** The request record was added only at the commit.
 - **Fix:** Each statement reserves the record's size, so the statement that exceeds the limit fails and the transaction stays open.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of transactions (report transactions/13).
+- **Found by:** an independent model-run test of transactions.
 - **Symptom:** The statement got `schema_changed` under a code that neither the server nor clients retry.
 - **Cause:** The abort of its `AUTO_INCREMENT` reservation was not translated.
 - **Fix:** That abort has the same code and rollback as one of the client's own transaction.

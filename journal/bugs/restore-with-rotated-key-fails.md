@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of backup, upgrade, membership and recovery (report operations/14).
+- **Found by:** an independent model-run test of backup, upgrade, membership and recovery.
 - **Symptom:** `restore` called the key retired.
 - **Cause:** The older membership file took precedence over the copy in the key file.
 - **Fix:** The node uses the newer of the two.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of backup, upgrade, membership and recovery (report K1).
+- **Found by:** an independent model-run test of backup, upgrade, membership and recovery.
 - **Symptom:** The log continued without five saved commits, and every party raised `fork`.
 - **Cause:** The node resumed without asking the parties, which held the missing checkpoints.
 - **Fix:** It asks every node for its checkpoint. It refuses if an authentic one is beyond the remaining logs, or if fewer than a quorum of the

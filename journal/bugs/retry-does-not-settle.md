@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of the core under faults (report faults/08).
+- **Found by:** an independent model-run test of the core under faults.
 - **Symptom:** A retry under the key violated a CHECK constraint. The delayed first attempt committed afterwards.
 - **Cause:** An attempt that failed at its origin, or had nothing to write, left no trace in the ledger.
 - **Fix:** The node commits a fence before such an answer, and gives error 1290 if it cannot.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** security
-- **Found by:** reasoning in the project's own records (report K34).
+- **Found by:** reasoning in the project's own records.
 - **Symptom:** A feed went on delivering new rows after `token revoke`.
 - **Cause:** A token was checked only at the start of a request.
 - **Fix:** Each write of a response checks the token again, against a state at least as new as the data. A cut-off node cannot learn of a revocation, and it must keep serving stale reads, so it still accepts the token for the rows that it has.

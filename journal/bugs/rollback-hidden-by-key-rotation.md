@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of auditing (report audit/02).
+- **Found by:** an independent model-run test of auditing.
 - **Symptom:** The log ran at a lower height than the verifiers held, and the party nodes were only stale.
 - **Cause:** The log refused all their keys, so none received a checkpoint or a heartbeat.
 - **Fix:** Log nodes answer a [comparison](../gossip.md#nodes-with-different-memberships) with their checkpoint and heartbeat. A conflicting checkpoint proves the fork, and a leader that only claims a shorter log raises `withheld`.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** independent model-run tests of frameworks and of open leads (reports frameworks/04 and leads/31).
+- **Found by:** independent model-run tests of frameworks and of open leads.
 - **Symptom:** An ORM's save started after another party's acknowledged change, reported one matched row, and left that party's value.
 - **Cause:** A statement that is not deferred omits a write that equals its snapshot, and a transaction without writes was not validated.
 - **Fix:** An UPDATE that matches a row, or an INSERT with any row, makes the transaction enter the ledger with its reads. The conflict then causes a retry. A statement that matches nothing stays local, because its reads would publish a failed bid.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of power losses (report documented/08), by reading.
+- **Found by:** an independent model-run test of power losses, by reading.
 - **Symptom:** `vinterdb-audit` reported success before the file was durable.
 - **Cause:** It wrote the file in place without a sync.
 - **Fix:** It writes a temporary file, syncs it and renames it.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** hang
-- **Found by:** an independent model-run test of the core under faults (report faults/09).
+- **Found by:** an independent model-run test of the core under faults.
 - **Symptom:** The siblings finished the job, but the client got no reply.
 - **Cause:** The wait for the job's next step did not check staleness.
 - **Fix:** After 4 s without a batch, a stale node gives error 1180.

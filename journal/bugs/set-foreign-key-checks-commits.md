@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of clients (report clients/03).
+- **Found by:** an independent model-run test of clients.
 - **Symptom:** Rows written between `BEGIN` and `ROLLBACK` were stored.
 - **Cause:** The statement ran `ALTER TABLE` for each postponed key, with its implicit commit.
 - **Fix:** It validates keys only if no write transaction is open, and without the client's transaction, idempotency key or receipt.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of backup, upgrade, membership and recovery (report operations/19).
+- **Found by:** an independent model-run test of backup, upgrade, membership and recovery.
 - **Symptom:** A node with an empty disk raised `fork` in epoch 2, for which the runbook prescribes another recovery.
 - **Cause:** Nodes offered and accepted evidence regardless of its epoch.
 - **Fix:** Evidence against a replaced log is neither offered nor taken from peers. Handing it in over HTTP still raises a local alarm.

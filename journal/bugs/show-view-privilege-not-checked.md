@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** security
-- **Found by:** an independent model-run test of guards and stress (report guards/14).
+- **Found by:** an independent model-run test of guards and stress.
 - **Symptom:** An account without them read view definitions and locked tables.
 - **Cause:** Nothing checked them.
 - **Fix:** `SHOW CREATE VIEW`, `information_schema.views` and `LOCK TABLES` check them.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of the core under faults (report faults/05).
+- **Found by:** an independent model-run test of the core under faults.
 - **Symptom:** An unlabeled query on another node of the party had the old columns.
 - **Cause:** The statement waited for the siblings only at the height that started the job.
 - **Fix:** The statement, its repetition and `LEDGER_OUTCOME` also wait for the job's last height, which siblings acknowledge at once. The first fix waited only for a job that succeeded, so a sibling could still answer `pending` after the statement had failed. CI showed that.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of transactions (reports transactions/15 and K13).
+- **Found by:** an independent model-run test of transactions.
 - **Symptom:** An autocommit query or a `SET` returned the locked row. So did any query if another node held an ordinary `FOR UPDATE` lock, or if its own node predicted no write after that `FOR UPDATE`.
 - **Cause:** Only queries in a transaction applied the option. The lock of a row without contention was known only to its node, and the prediction omitted it.
 - **Fix:** Each form applies the option or is refused, as `docs/guide/contention.md` lists. The log leader polls the replica nodes for their locked rows once per statement with an option, for at most a write slot's 150 ms. Nodes also report changes every 250 ms, so one that misses a poll hides only its newest locks; waiting longer would let one party stall the others. A poll tells a dishonest node when to lock, so the 30 s per row also count from a party's first refused claim. The prediction now leaves a lock that only these options respect.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of transactions (report transactions/20).
+- **Found by:** an independent model-run test of transactions.
 - **Symptom:** A query for 5,000 free rows returned 4,096.
 - **Cause:** The limit and a locked row both gave an empty grant.
 - **Fix:** The reply distinguishes them, and the limit is an error.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of earlier leads (report leads/29).
+- **Found by:** an independent model-run test of earlier leads.
 - **Symptom:** A commit's timestamp was 19 s early.
 - **Cause:** With two contradicting clocks the log took the earlier one, because a future timestamp cannot be taken back.
 - **Fix:** Replica nodes report their clocks to every log node. The later log clock counts if more than half of the parties confirm it.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of clients (report clients/24).
+- **Found by:** an independent model-run test of clients.
 - **Symptom:** 1.2345678901234568e-15 came back with another last digit.
 - **Cause:** It prints with 31 fraction digits, and a literal was rounded to the 30 of a DECIMAL.
 - **Fix:** A longer literal that is exactly the text of a DOUBLE keeps that value in assignments and comparisons. It remains a DECIMAL in arithmetic.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of connectors (report clients/25).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** A DELETE removed an unlisted row.
 - **Cause:** The line editor drops tabs and characters after 4,096.
 - **Fix:** Tabs are kept. After a line above 4,000 bytes, input is discarded until `\c`.

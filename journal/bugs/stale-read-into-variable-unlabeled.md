@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of the core under faults (report faults/11).
+- **Found by:** an independent model-run test of the core under faults.
 - **Symptom:** `SELECT ... INTO` and `SET @v = (SELECT ...)` returned old data without warning 1642.
 - **Cause:** Only result sets added the warning.
 - **Fix:** OK packets add it too.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of backup, upgrade, membership and recovery (report operations/01).
+- **Found by:** an independent model-run test of backup, upgrade, membership and recovery.
 - **Symptom:** A recovery that was approved during an outage and never needed was submitted after `replace-log`. All parties dropped the later rows
   and waited for log nodes that never ran.
 - **Cause:** The node left out the recorded changes that competed with the recovery, and an approval had no expiry.

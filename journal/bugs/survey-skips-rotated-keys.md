@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of the fixes to fork recovery (report checkfork/04).
+- **Found by:** an independent model-run test of the fixes to fork recovery.
 - **Symptom:** The command continued the shorter branch without `--allow-data-loss` if the party on the longer one had rotated its keys there.
   No release has this bug; f416a5f has no such check.
 - **Cause:** The survey needed keys that both sides knew, and treated any refusal as an unreachable node.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** security
-- **Found by:** a review of the project's records (K11 and K31).
+- **Found by:** a review of the project's records.
 - **Symptom:** A constraint whose enforced form differed from its text in any other way was not listed, although the guide tells members to rely on
   the table.
 - **Cause:** The diagnosis searched the compiled form for the first release's known mistakes.

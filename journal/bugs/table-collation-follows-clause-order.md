@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of frameworks (report frameworks/12).
+- **Found by:** an independent model-run test of frameworks.
 - **Symptom:** After `ADD token VARCHAR(9), COLLATE utf8mb4_bin`, the column ignored case.
 - **Cause:** Clauses ran in their order, and one flag turned every collation clause into CONVERT TO.
 - **Fix:** The default collation applies first, and the one CONVERT TO clause last.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of documented behavior (report documented/03).
+- **Found by:** an independent model-run test of documented behavior.
 - **Symptom:** Under `unique_checks = 0`, both read a counter and wrote it back, and it rose by one.
 - **Cause:** The lock was accepted for dumps, but excludes nobody.
 - **Fix:** Under it, every statement that reads or changes existing rows through a query, `UPDATE`, `DELETE` or upsert fails with 1235. Running the locked statements as one transaction was no option: a dump's table exceeds the transaction limits.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of SQL results (report sql/07).
+- **Found by:** an independent model-run test of SQL results.
 - **Symptom:** Sessions in three zones stored three instants for one default.
 - **Cause:** The schema stores a default as text, which each INSERT evaluated in its own zone.
 - **Fix:** The text is stored with an offset, which earlier releases also read. SHOW and `information_schema` print it in the session's zone.

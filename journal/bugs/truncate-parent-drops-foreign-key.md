@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of transactions (report transactions/10).
+- **Found by:** an independent model-run test of transactions.
 - **Symptom:** Other connections committed orphans, and after a kill of the node the key was gone permanently.
 - **Cause:** The statement dropped the keys from the ledger and kept their definitions in the connection.
 - **Fix:** The keys become [unvalidated](../unvalidated-foreign-keys.md), and the same transaction links them to the emptied table. They still bind every other connection and party.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of earlier tests' open leads (report leads/05).
+- **Found by:** an independent model-run test of earlier tests' open leads.
 - **Symptom:** One party followed a recovery that the others never received, and they made another. Both sides acknowledged writes.
 - **Cause:** Each side took the other's recovery for its own, because the epoch numbers were equal.
 - **Fix:** Both sides raise `conflicting_recovery`. `proposal renew --supersede` moves one side to the other, whose receipts then get the verdict

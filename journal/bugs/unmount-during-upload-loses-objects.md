@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of storage (report storage/07).
+- **Found by:** an independent model-run test of storage.
 - **Symptom:** The node deleted its local copies, and the next mount hid the uploaded ones.
 - **Cause:** `Upload` checked the archive's marker once per pass.
 - **Fix:** It checks the marker after each object, before it deletes the local copy.

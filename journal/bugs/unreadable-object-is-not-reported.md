@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of storage (report storage/18).
+- **Found by:** an independent model-run test of storage.
 - **Symptom:** Reads of sealed history failed while `vinterdb_archive_failing` stayed 0 and nothing was logged.
 - **Cause:** Only uploads and the marker set the metric.
 - **Fix:** Each maintenance pass repeats the last failed read, and fails until that object is readable.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of operations (report operations/07).
+- **Found by:** an independent model-run test of operations.
 - **Symptom:** Views failed with errors 1267, 1060 and 1406, which the changelog did not name.
 - **Cause:** MySQL's rules on collations, duplicate names and recursive column lengths also applied to stored text.
 - **Fix:** A view of an earlier release keeps the rules of f674e1a, as measured on that release: a comparison of two collations uses the first operand's, only a reference to a repeated column name fails, and the text of a recursive table can grow to 16,383 characters. New views follow MySQL. A first attempt only added a changelog entry and a warning. The rule covers aggregates and `USING`. There the hash join of f674e1a applied it only to its first row, and then missed even identical text; that is not reproduced. A scalar subquery takes the collation of the other operand; an attempt that used its own returned other rows than f674e1a.

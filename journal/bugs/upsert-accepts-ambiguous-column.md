@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** a review of the project's records (K10), confirmed against MySQL 8.4.
+- **Found by:** a review of the project's records, confirmed against MySQL 8.4.
 - **Symptom:** If both tables had `quantity`, `ON DUPLICATE KEY UPDATE quantity = quantity` kept the old value. A column of an aggregated query gave
   an arbitrary row's value.
 - **Cause:** Names were matched against the written table alone.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of frameworks (report frameworks/08).
+- **Found by:** an independent model-run test of frameworks.
 - **Symptom:** After a concurrent insert of the key, the application got a final error that no serial order gives.
 - **Cause:** The insert branch recorded no read of the absent keys.
 - **Fix:** In a transaction it reads them, so the race is a conflict: error 1213.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** lost data
-- **Found by:** an independent model-run test of frameworks (report frameworks/03).
+- **Found by:** an independent model-run test of frameworks.
 - **Symptom:** Another node inserted the origin's next ID explicitly. An upsert then changed that row, `REPLACE` deleted it, `INSERT IGNORE` skipped its own row, and a plain INSERT gave 1062.
 - **Cause:** The server's retry reuses generated IDs, and the statement took the row with that ID for its duplicate.
 - **Fix:** Every INSERT looks its generated IDs up in its snapshot, and generates new ones if one is used.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** independent model-run tests of frameworks (report frameworks/09) and of the core under faults.
+- **Found by:** independent model-run tests of frameworks and of the core under faults.
 - **Symptom:** A statement that changed nothing on its snapshot wrote at its ledger position, and reported the ID 0 or kept the previous `LAST_INSERT_ID()`. Under `CLIENT_FOUND_ROWS`, the opposite race looked like an insert.
 - **Cause:** The outcome has only a count, from which the origin cannot derive an ID.
 - **Fix:** On a table with `AUTO_INCREMENT`, a row that changes nothing on the snapshot is not deferred. A committed count that means "unchanged" clears the ID.

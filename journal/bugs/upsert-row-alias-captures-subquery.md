@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of connectors (report connectors-09).
+- **Found by:** an independent model-run test of connectors.
 - **Symptom:** A subquery on a table with the same alias read the proposed row.
 - **Cause:** Every name with that qualifier was replaced before binding.
 - **Fix:** The alias applies during binding, to names that no visible table defines.

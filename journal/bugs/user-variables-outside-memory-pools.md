@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** crash
-- **Found by:** an independent model-run test of guards and stress (report guards/15).
+- **Found by:** an independent model-run test of guards and stress.
 - **Symptom:** 35 idle connections held 1 GiB.
 - **Cause:** The only limit was per connection.
 - **Fix:** Variables and named statements share a pool of their own, so idle sessions cannot starve running statements.

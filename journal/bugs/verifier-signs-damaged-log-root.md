@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** false proof
-- **Found by:** an independent model-run test of open leads (report leads/32).
+- **Found by:** an independent model-run test of open leads.
 - **Symptom:** The scrub repaired the tree, but the false signatures stayed.
 - **Cause:** `RootAt` hashed stored tree nodes without a check.
 - **Fix:** `RootAt` proves that its result is a prefix of the signed checkpoint, or of the frontier in memory above it. A mismatch is reported as damage, and signing waits for the repair.

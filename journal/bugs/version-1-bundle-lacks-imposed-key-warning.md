@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of auditing (report audit/08).
+- **Found by:** an independent model-run test of auditing.
 - **Symptom:** The checker named the party as the author, although a quorum had replaced its administration key.
 - **Cause:** The warnings were collected before the bundle's changes were added.
 - **Fix:** They are collected afterwards too. The readable text of that version is frozen, so only the checker prints the warning.

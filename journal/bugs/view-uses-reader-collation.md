@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of SQL results (report sql/16).
+- **Found by:** an independent model-run test of SQL results.
 - **Symptom:** Two connections got different rows from one view.
 - **Cause:** The creator's collation was not stored.
 - **Fix:** It is appended to the stored `sql_mode`, where earlier releases ignore it, and dumps restore it. A literal that a view returns takes precedence over the reader's literals, because parties use different drivers and would otherwise get error 1267.

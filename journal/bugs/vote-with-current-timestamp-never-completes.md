@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of transactions (report transactions/23).
+- **Found by:** an independent model-run test of transactions.
 - **Symptom:** Every party's statement gave 1644.
 - **Cause:** The value for existing rows is part of the proposal, and each voter used its own time.
 - **Fix:** The origin adopts a pending proposal that differs only in such values, if its own statement would have yielded them within a minute of that vote's ledger time. So the first voter cannot choose an arbitrary value.

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** other promise
-- **Found by:** an independent model-run test of open leads (report leads/27).
+- **Found by:** an independent model-run test of open leads.
 - **Symptom:** With a paused log, the statement ended 4 s after the `KILL`.
 - **Cause:** It waited on a mutex that is held during the reservation.
 - **Fix:** The wait also ends with the statement's context.

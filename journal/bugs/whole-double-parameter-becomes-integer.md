@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of clients (report clients/07).
+- **Found by:** an independent model-run test of clients.
 - **Symptom:** `10 / ?` with 300000.0 was 0.0000, and an unsigned 3 minus 5.0 overflowed.
 - **Cause:** Such a parameter became an integer for the sake of JavaScript drivers, which send every number as a DOUBLE.
 - **Fix:** It is a DOUBLE in expressions. It remains an integer where that gives the same result or an integer is required: in a comparison with

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Severity:** wrong answer
-- **Found by:** an independent model-run test of SQL results (report sql/12).
+- **Found by:** an independent model-run test of SQL results.
 - **Symptom:** `CONVERT_TZ` returned different dates on two siblings.
 - **Cause:** `time.LoadLocation` uses Go's embedded database only if the machine has no file for the zone.
 - **Fix:** Zones come only from an archive in the executable. Its names match in any letter case, as in MySQL.

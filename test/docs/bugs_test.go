@@ -29,3 +29,15 @@ func TestBugEntriesNameExistingTests(t *testing.T) {
 		}
 	}
 }
+
+func TestKnownIssuesListEveryOpenBug(t *testing.T) {
+	const knownIssuesPath = "docs/known-issues.md"
+	pages := readFiles(t, ".md")
+	listedPaths := listLinkTargets(knownIssuesPath, pages[knownIssuesPath])
+	for pagePath, markdown := range pages {
+		match := bugStatusPattern.FindStringSubmatch(markdown)
+		if strings.HasPrefix(pagePath, bugDirectory) && match != nil && (match[1] == "open" || match[1] == "partly fixed") {
+			assert.True(t, slices.Contains(listedPaths, pagePath), "%s has no link to the open bug %s", knownIssuesPath, pagePath)
+		}
+	}
+}
