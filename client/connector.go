@@ -76,6 +76,7 @@ type connectError struct{ error }
 func (err connectError) Unwrap() error { return err.error }
 
 func (c *connector) connectToNode(ctx context.Context, target *sqlclient.Node) (driver.Conn, error) {
+	defer target.BeginDial()()
 	config := target.Config.Clone()
 	c.configure(config)
 	config.Logger = &mysql.NopLogger{}

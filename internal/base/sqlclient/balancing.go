@@ -9,9 +9,30 @@ import (
 	"time"
 )
 
-// A probe waits for a worker and for replay as a statement does, so its delay shows which node is overloaded.
-// Delays that differ by no more than delayMargin count as equal.
-const delayMargin = 3 * time.Millisecond
+const (
+	// A probe waits for a worker and for replay as a statement does, so its delay shows which node is overloaded.
+	// Delays that differ by no more than delayMargin count as equal.
+	delayMargin = 3 * time.Millisecond
+	// maxMovingCount bounds the connections that are out of service because they move. A busy node gives handshakes a low
+	// priority, so a whole pool would wait there for seconds.
+	maxMovingCount = 32
+)
+
+// BeginDial counts a new connection to the node until endDial is called.
+func (n *Node) BeginDial() (endDial func()) {
+	n.dialCount.Add(1)
+	return func() { n.dialCount.Add(-1) }
+}
+
+// countDialsToOthers omits the dials to target, whose slowness must not keep its connections from leaving.
+func (m *Monitor) countDialsToOthers(target *Node) (dialCount int32) {
+	for _, other := range m.Nodes {
+		if other != target {
+			dialCount += other.dialCount.Load()
+		}
+	}
+	return dialCount
+}
 
 // delayHistory holds the delays of a node's latest probes. The zero value is ready for use.
 type delayHistory struct {
@@ -56,7 +77,11 @@ func (m *Monitor) updateExcessDelays(now time.Time) {
 //
 // All connections leave a node that is less healthy than another. They leave a slower one gradually, because the
 // probes show the effect only after a second: a tenth per second at an excess delay of 10 ms, and a third at 100 ms.
+// They leave a current node only as fast as the others accept them.
 func (m *Monitor) ShouldMoveConnection(target *Node, elapsed time.Duration) bool {
+	if target.IsCurrent() && m.countDialsToOthers(target) >= maxMovingCount {
+		return false
+	}
 	if slices.ContainsFunc(m.Nodes, func(other *Node) bool { return other.getHealth() > target.getHealth() }) {
 		return true
 	}

@@ -86,3 +86,21 @@ func TestNodeThatReportsItselfSlowIsUsedOnlyWithoutABetterOne(t *testing.T) {
 	slow.MarkStale()
 	require.False(t, m.HasCurrentNode())
 }
+
+func TestConnectionsLeaveACurrentNodeOnlyAsFastAsOthersAcceptThem(t *testing.T) {
+	m := newProbedMonitor(time.Now(), nil, nil)
+	slow, other := m.Nodes[0], m.Nodes[1]
+	slow.health.Store(int32(healthSlow))
+	var endDial func()
+	for range maxMovingCount {
+		slow.BeginDial()
+		require.True(t, m.ShouldMoveConnection(slow, 0))
+		endDial = other.BeginDial()
+	}
+	require.False(t, m.ShouldMoveConnection(slow, 0))
+	endDial()
+	require.True(t, m.ShouldMoveConnection(slow, 0))
+	other.BeginDial()
+	slow.MarkStale()
+	require.True(t, m.ShouldMoveConnection(slow, 0), "a stale node refuses writes")
+}

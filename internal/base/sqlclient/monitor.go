@@ -46,6 +46,7 @@ type Node struct {
 	health atomic.Int32
 	// excessDelay is a time.Duration; see updateExcessDelays.
 	excessDelay atomic.Int64
+	dialCount   atomic.Int32
 
 	// Monitor.mutex protects the remaining fields.
 	delays   delayHistory

@@ -55,6 +55,9 @@ type client struct {
 func (c *client) connect(ctx context.Context) (err error) {
 	if c.conn == nil {
 		dsns, options := c.benchmark.target.parties[c.partyIndex].dsns, &c.benchmark.options
+		if c.monitor != nil {
+			defer c.monitor.Nodes[c.dsnIndex].BeginDial()()
+		}
 		c.task.runBlocking(func() {
 			c.conn, err = sqlclient.Dial(ctx, dsns[c.dsnIndex], sqlclient.Options{
 				Timeout: options.Timeout, UseTextProtocol: options.UseTextProtocol, RequestReceipts: c.benchmark.receipts != nil,

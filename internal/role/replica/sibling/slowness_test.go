@@ -145,6 +145,7 @@ func TestConditionsForMovingClients(t *testing.T) {
 		{slow, true, healthy, MinMovedConnectionCount - 1, 1, LeftCommitPath},
 		{slow, false, healthy, MinMovedConnectionCount, 1, LeftCommitPath},
 		{slow, true, overloaded, MinMovedConnectionCount, 1, LeftCommitPath},
+		{slow, true, siblingSummary{2, 1, health{queueDelay: 10 * time.Millisecond}}, MinMovedConnectionCount, 1, LeftCommitPath},
 		{lagging, true, overloaded, MinMovedConnectionCount, 1, MovingClients},
 		{slow, false, healthy, 0, 1, MovingClients},
 		{slow, true, overloaded, MinMovedConnectionCount, 1, LeftCommitPath},

@@ -17,6 +17,9 @@ const (
 	minOverloadDelay = 25 * time.Millisecond
 	// After that, the node moves no clients for overloadPeriodCount periods.
 	overloadPeriodCount = 60
+	// Further clients multiply a sibling's wait. So a node starts to move them only if its own delay is queueGrowthFactor
+	// times that wait, or at least severeDelay.
+	queueGrowthFactor, severeDelay = 4, maxPeriodDelay / 2
 	// MinMovedConnectionCount keeps a node ready whose few connections are no load.
 	MinMovedConnectionCount = 8
 )
@@ -53,13 +56,14 @@ type withdrawalState struct {
 func (state *withdrawalState) endPeriod(own health, wasPeriodSlow bool, connectionCount int, siblings siblingSummary) {
 	state.blockedPeriodCount = max(0, state.blockedPeriodCount-1)
 	areSiblingsOverloaded := siblings.queueDelay > max(minOverloadDelay, own.delay+own.queueDelay)
+	hasSpareCapacity := !areSiblingsOverloaded && own.delay >= min(queueGrowthFactor*siblings.queueDelay, severeDelay)
 	switch {
 	case !own.isSlow || siblings.attachedCount == 0:
 		state.withdrawal = Serving
 	case siblings.healthyCount == 0:
 	case state.withdrawal == MovingClients && areSiblingsOverloaded:
 		state.withdrawal, state.blockedPeriodCount = LeftCommitPath, overloadPeriodCount
-	case wasPeriodSlow && !areSiblingsOverloaded && state.blockedPeriodCount == 0 && connectionCount >= MinMovedConnectionCount:
+	case wasPeriodSlow && hasSpareCapacity && state.blockedPeriodCount == 0 && connectionCount >= MinMovedConnectionCount:
 		state.withdrawal = MovingClients
 	default:
 		state.withdrawal = max(state.withdrawal, LeftCommitPath)
