@@ -9,7 +9,12 @@
 // docs/internals/overload.md states the rules, and journal/overload.md the measurements.
 package priority
 
-import "time"
+import (
+	"os"
+	"time"
+)
+
+var trialDelay, _ = time.ParseDuration(os.Getenv("TRIAL_DELAY"))
 
 const (
 	// MaxQueueDelay is the wait after which an overloaded node refuses a new transaction.
@@ -52,7 +57,7 @@ type OverloadDetector struct {
 func (detector *OverloadDetector) ShouldRefuse(now time.Time, delay time.Duration, queueLength int) bool {
 	isOverloaded, maxDelay := now.Before(detector.overloadEnd), MaxQueueDelay
 	if isOverloaded && queueLength >= MinOverloadLength {
-		maxDelay = longQueueDelay
+		maxDelay = trialDelay
 	}
 	if delay <= maxDelay {
 		detector.windowStart = time.Time{}
