@@ -9,19 +9,11 @@
 // docs/internals/overload.md states the rules, and journal/overload.md the measurements.
 package priority
 
-import (
-	"os"
-	"time"
-)
-
-var trialDelay, _ = time.ParseDuration(os.Getenv("TRIAL_DELAY"))
+import "time"
 
 const (
 	// MaxQueueDelay is the wait after which an overloaded node refuses a new transaction.
 	MaxQueueDelay = 50 * time.Millisecond
-	// longQueueDelay replaces it in a queue of MinOverloadLength. A refusal then precedes the kernel's delayed acknowledgment, and
-	// finds more of its socket in the CPU's caches.
-	longQueueDelay = 10 * time.Millisecond
 	// MinOverloadLength is the shortest queue that indicates overload. Fewer clients limit their own latency,
 	// because each has one request at a time.
 	MinOverloadLength = 256
@@ -55,15 +47,11 @@ type OverloadDetector struct {
 
 // ShouldRefuse takes each new request as it leaves the queue, with its wait and the number of requests that remain.
 func (detector *OverloadDetector) ShouldRefuse(now time.Time, delay time.Duration, queueLength int) bool {
-	isOverloaded, maxDelay := now.Before(detector.overloadEnd), MaxQueueDelay
-	if isOverloaded && queueLength >= MinOverloadLength {
-		maxDelay = trialDelay
-	}
-	if delay <= maxDelay {
+	if delay <= MaxQueueDelay {
 		detector.windowStart = time.Time{}
 		return false
 	}
-	if !isOverloaded && !detector.detectStandingQueue(now, delay, queueLength) {
+	if !now.Before(detector.overloadEnd) && !detector.detectStandingQueue(now, delay, queueLength) {
 		return false
 	}
 	detector.windowStart, detector.overloadEnd = time.Time{}, now.Add(recoveryDuration)

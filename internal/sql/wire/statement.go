@@ -3,7 +3,6 @@ package wire
 import (
 	"cmp"
 	"math"
-	"os"
 	"unique"
 
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -113,9 +112,6 @@ func (conn *Conn) executeStatement(reader *payloadReader, refusal error) error {
 	// then reads the complete result set.
 	reader.readBytes(5) // cursor flags and iteration count
 	nullBitmap, err := statement.readParameterTypes(reader)
-	if trialFast && conn.IsOverdue() {
-		return trialError
-	}
 	if err = cmp.Or(refusal, statement.longDataErr, err); err == nil {
 		conn.parameters, err = statement.decodeParameters(reader, nullBitmap, conn.parameters[:0])
 		defer clear(conn.parameters)
@@ -178,6 +174,3 @@ func (conn *Conn) closeStatement(reader *payloadReader) {
 		conn.statements.removeStatement(statement)
 	}
 }
-
-var trialFast = os.Getenv("TRIAL_FAST") != ""
-var trialError = &sqlerror.Error{Code: sqlerror.CodeOverloaded, HasRolledBack: true, Message: "overloaded"}
