@@ -10,9 +10,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
-	"path/filepath"
 	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
@@ -28,28 +26,6 @@ const (
 
 	namePattern = "spill-*.tmp"
 )
-
-// Space limits the files of all statements. It is safe for concurrent use.
-type Space interface {
-	// ReserveTemporary changes nothing if it fails.
-	ReserveTemporary(byteCount uint64) error
-	ReleaseTemporary(byteCount uint64)
-}
-
-// Disk is where the statements of a node spill.
-type Disk struct {
-	Directory string
-	Space     Space
-}
-
-// RemoveOrphans deletes the empty files of a process that crashed between creating and unlinking them. No File may be open.
-func (disk *Disk) RemoveOrphans() error {
-	names, err := fs.Glob(os.DirFS(disk.Directory), namePattern)
-	for _, name := range names {
-		err = errors.Join(err, os.Remove(filepath.Join(disk.Directory, name)))
-	}
-	return err
-}
 
 // File has the blocks of one statement's streams. It is created by the first write. It is safe for concurrent use, apart from Close.
 type File struct {
@@ -85,6 +61,7 @@ func (file *File) create() error {
 		return errors.Join(err, created.Close())
 	}
 	file.file = created
+	file.Disk.addFile(file)
 	return nil
 }
 
@@ -106,7 +83,7 @@ func (file *File) allocateBlock(streamNumber *uint64) (uint32, error) {
 		file.freeBlocks = file.freeBlocks[:last]
 		return block, nil
 	}
-	if err := file.Disk.Space.ReserveTemporary(blockBytes); err != nil {
+	if err := file.Disk.reserveBlock(file); err != nil {
 		return 0, err
 	}
 	file.blockCount++
@@ -125,6 +102,6 @@ func (file *File) Close() {
 		return
 	}
 	_ = file.file.Close() // Nothing in it is needed.
-	file.Disk.Space.ReleaseTemporary(uint64(file.blockCount) * blockBytes)
+	file.Disk.removeFile(file, uint64(file.blockCount)*blockBytes)
 	file.file, file.aead, file.blockCount, file.freeBlocks = nil, nil, 0, nil
 }
