@@ -15,7 +15,7 @@ const (
 	delayMargin = 3 * time.Millisecond
 	// maxMovingCount bounds the connections that are out of service because they move. A busy node gives handshakes a low
 	// priority, so a whole pool would wait there for seconds.
-	maxMovingCount = 32
+	maxMovingCount = 8
 )
 
 // BeginDial counts a new connection to the node until endDial is called.
