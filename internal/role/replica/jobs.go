@@ -8,6 +8,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/replay"
+	"github.com/vinterhall/vinterdb/proof"
 )
 
 const (
@@ -38,6 +39,10 @@ func (r *replica) driveSchemaJobs(ctx context.Context) error {
 			timeout = time.After(jobPollInterval)
 		}
 		if current := r.applied.Load(); isDriving && !isWaiting && !r.isStale(current) {
+			if remaining := r.jobPacer.getRemainingPause(requestTime, r.isOverloaded()); remaining > 0 {
+				time.Sleep(min(remaining, jobPollInterval))
+				continue
+			}
 			// A request before the step is due has no effect. The ledger's clock has run at least since the
 			// newest batch was applied, which limits the delay if the local clock is behind.
 			dueTime := replay.ComputeStepTime(jobs, true).Time()
@@ -54,4 +59,17 @@ func (r *replica) driveSchemaJobs(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// isOverloaded reports whether this node's clients wait for cores, or the log throttles any party.
+func (r *replica) isOverloaded() bool {
+	return r.getQueueDelay() >= minOverloadQueueDelay || len(r.submitter.log.ListThrottles()) > 0
+}
+
+// observeJobs follows each replayed batch.
+func (r *replica) observeJobs(header *proof.Header, result *replay.Result) {
+	if objects := r.Store().Snapshot().Catalog(); objects.HasJobs() {
+		stepEnd := replay.ComputeStepTime(objects.ListJobs(), true).Add(-replay.MinStepInterval)
+		r.jobPacer.observeBatch(header.Timestamp, stepEnd, result.Durations.Total())
+	}
 }

@@ -46,6 +46,7 @@ type replica struct {
 	siblings  *sibling.Group
 	leases    *lease.Client
 	pacer     *replayPacer
+	jobPacer  jobPacer
 	advancer  snapshotAdvancer
 	// receiptBuilds counts the goroutines of answerCommits, which read the stores.
 	receiptBuilds sync.WaitGroup
