@@ -88,7 +88,8 @@ func (exporter *exporter) writeDisclosures(version proof.Version) error {
 	return schema.VisitCells(values, func(_ *table.ConfidentialRule, cell *table.Cell) error {
 		disclosure, err := exporter.prover.disclosePayload(exporter.ctx, cell)
 		if err == nil {
-			_, err = exporter.writer.Output.Write(claim.AppendStreamDisclosure(nil, disclosure))
+			_, isErased := exporter.prover.source.Keyring.Erasures().FindErasure(payload.NewCellReference(&cell.PayloadReference))
+			_, err = exporter.writer.Output.Write(claim.AppendStreamDisclosure(nil, disclosure, isErased))
 		}
 		return err
 	})

@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/confidential"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -56,10 +55,12 @@ const (
 	PayloadDisclosedWithDropped
 	// PayloadInvalid is proof that the payload's author attached no valid values.
 	PayloadInvalid
+	// PayloadDeclaredErased occurs only in an export. It is the exporter's claim, which nothing proves.
+	PayloadDeclaredErased
 )
 
 // PayloadCounts has the number of distinct payloads for each PayloadStatus.
-type PayloadCounts [PayloadInvalid + 1]uint64
+type PayloadCounts [PayloadDeclaredErased + 1]uint64
 
 // openRule replaces the sealed values of rule in a decoded row if plaintext is valid.
 func openRule(values []table.Value, schema *table.Schema, rule *table.ConfidentialRule, cell *table.Cell, plaintext []byte) PayloadStatus {
@@ -163,13 +164,23 @@ func verifyDisclosures(networkID proof.Hash, disclosures []Disclosure, visitRows
 	return payloads, payloads.checkAllUsed()
 }
 
-// AppendStreamDisclosure appends what the stream of an export with HasDisclosures has, after the record of a row, for each
-// of that row's cells: a bool and, if it is true, the payload's key and the payload. disclosure may be nil.
-func AppendStreamDisclosure(buffer []byte, disclosure *Disclosure) []byte {
-	if disclosure == nil {
-		return canon.AppendBool(buffer, false)
+// After the record of a row, the stream of an export with HasDisclosures has one of these bytes for each of that row's cells.
+const (
+	streamCellClosed byte = iota
+	// streamCellDisclosed is followed by the payload's key and the payload.
+	streamCellDisclosed
+	streamCellErased
+)
+
+// AppendStreamDisclosure appends what the stream of an export with HasDisclosures has for a cell. disclosure may be nil.
+func AppendStreamDisclosure(buffer []byte, disclosure *Disclosure, isErased bool) []byte {
+	switch {
+	case isErased:
+		return append(buffer, streamCellErased)
+	case disclosure == nil:
+		return append(buffer, streamCellClosed)
 	}
-	return append(append(canon.AppendBool(buffer, true), disclosure.PayloadKey...), disclosure.Payload...)
+	return append(append(append(buffer, streamCellDisclosed), disclosure.PayloadKey...), disclosure.Payload...)
 }
 
 // streamOpener reads the disclosures between the records of an export's stream.
@@ -185,11 +196,14 @@ func (opener *streamOpener) openRow(schema *table.Schema, values []table.Value) 
 	return schema.VisitCells(values, func(rule *table.ConfidentialRule, cell *table.Cell) error {
 		status := PayloadUndisclosed
 		if opener.hasDisclosures {
-			disclosure, err := readStreamDisclosure(opener.input, cell)
+			disclosure, isErased, err := readStreamDisclosure(opener.input, cell)
 			if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 				return proof.NewInvalidError("the stream is truncated")
 			} else if err != nil {
 				return err
+			} else if isErased {
+				schema.MarkErased(values, rule)
+				status = PayloadDeclaredErased
 			} else if disclosure != nil {
 				plaintext, err := disclosure.decrypt(opener.networkID, cell)
 				if err != nil {
@@ -203,14 +217,14 @@ func (opener *streamOpener) openRow(schema *table.Schema, values []table.Value) 
 	})
 }
 
-func readStreamDisclosure(input *bufio.Reader, cell *table.Cell) (*Disclosure, error) {
+func readStreamDisclosure(input *bufio.Reader, cell *table.Cell) (_ *Disclosure, isErased bool, _ error) {
 	switch flag, err := input.ReadByte(); {
-	case err != nil || flag == 0:
-		return nil, err
-	case flag != 1 || cell.Length > maxRecordBytes:
-		return nil, proof.NewInvalidError("a disclosure has flag=%d and length=%d, expected 1 and at most %d", flag, cell.Length, maxRecordBytes)
+	case err != nil || flag == streamCellClosed || flag == streamCellErased:
+		return nil, flag == streamCellErased, err
+	case flag != streamCellDisclosed || cell.Length > maxRecordBytes:
+		return nil, false, proof.NewInvalidError("a disclosure has flag=%d and length=%d, expected at most 2 and %d", flag, cell.Length, maxRecordBytes)
 	}
 	content := make([]byte, confidential.PayloadKeyLength+cell.Length)
 	_, err := io.ReadFull(input, content)
-	return &Disclosure{PayloadKey: content[:confidential.PayloadKeyLength], Payload: content[confidential.PayloadKeyLength:]}, err
+	return &Disclosure{PayloadKey: content[:confidential.PayloadKeyLength], Payload: content[confidential.PayloadKeyLength:]}, false, err
 }

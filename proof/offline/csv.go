@@ -79,7 +79,7 @@ func (writer *csvWriter) appendValue(columnType *table.Type, value table.Value) 
 func (writer *csvWriter) appendText(text []byte) {
 	// Spreadsheets in some locales split at semicolons and tabs, so those are quoted too.
 	isQuoted := len(text) == 0 || string(text) == NullText || bytes.ContainsAny(text, "\",;\t\r\n")
-	isQuoted = isQuoted || writer.schema.HasConfidentialColumns() && bytes.HasPrefix(text, []byte(table.SealedTextPrefix))
+	isQuoted = isQuoted || writer.schema.HasConfidentialColumns() && (bytes.HasPrefix(text, []byte(table.SealedTextPrefix)) || bytes.HasPrefix(text, []byte(table.ErasedTextPrefix)))
 	if isQuoted {
 		writer.line = append(writer.line, '"')
 	}

@@ -16,6 +16,8 @@ type PayloadCounts struct {
 	Invalid uint64 `json:"invalid"`
 	// WithDroppedColumns counts the disclosed payloads that also hold values of dropped columns.
 	WithDroppedColumns uint64 `json:"with_dropped_columns,omitempty"`
+	// DeclaredErased counts the payloads of an export that its verifier called erased. Nothing proves that.
+	DeclaredErased uint64 `json:"declared_erased,omitempty"`
 }
 
 // addPayloads merges the payloads of one proof into those of the report.
@@ -37,7 +39,10 @@ func (report *Report) describePayloads(counts claim.PayloadCounts) (sentences []
 		counts[status]++
 	}
 	droppedCount := counts[claim.PayloadDisclosedWithDropped]
-	report.Payloads = PayloadCounts{counts[claim.PayloadDisclosed] + droppedCount, counts[claim.PayloadUndisclosed], counts[claim.PayloadInvalid], droppedCount}
+	report.Payloads = PayloadCounts{
+		Disclosed: counts[claim.PayloadDisclosed] + droppedCount, Undisclosed: counts[claim.PayloadUndisclosed], Invalid: counts[claim.PayloadInvalid],
+		WithDroppedColumns: droppedCount, DeclaredErased: counts[claim.PayloadDeclaredErased],
+	}
 	if count := report.Payloads.Disclosed; count > 0 {
 		sentences = append(sentences, fmt.Sprintf(
 			"DISCLOSED: this opens %s of confidential columns, so anyone who has it can read them. They are exactly what their writers encrypted.", formatCount(count, "payload")))
@@ -53,6 +58,10 @@ func (report *Report) describePayloads(counts claim.PayloadCounts) (sentences []
 	if count := report.Payloads.Invalid; count > 0 {
 		sentences = append(sentences, fmt.Sprintf(
 			"INVALID: this proves that %s had no valid values. Such a payload is shown as <confidential POSITION.INDEX>, and the transaction at POSITION wrote it.", formatCount(count, "payload")))
+	}
+	if count := report.Payloads.DeclaredErased; count > 0 {
+		sentences = append(sentences, fmt.Sprintf(
+			"ERASED, NOT PROVEN: the exporting verifier declared %s erased, shown as <erased POSITION.INDEX>. A proof of such a row shows who requested that.", formatCount(count, "payload")))
 	}
 	sentences = append(sentences, report.describeErasures()...)
 	report.Summary = append(report.Summary, sentences...)

@@ -59,13 +59,13 @@ func DecodeCell(value Value) (cell Cell, err error) {
 	return cell, reader.Finish()
 }
 
-// SealedTextPrefix starts the text of a sealed value. The position and index of its payload follow.
-const SealedTextPrefix = "<confidential "
+// SealedTextPrefix starts the text of a sealed value, and ErasedTextPrefix does so after MarkErased. The position and index of its payload follow.
+const SealedTextPrefix, ErasedTextPrefix = "<confidential ", "<erased "
 
 func (value Value) appendSealedText(buffer []byte) []byte {
 	reader, prefix := canon.NewReader(value.Bytes()), SealedTextPrefix
-	if value.scale != 0 {
-		prefix = "<erased "
+	if value.IsMarkedErased() {
+		prefix = ErasedTextPrefix
 	}
 	return fmt.Appendf(buffer, "%s%d.%d>", prefix, reader.ReadUvarint(), reader.ReadUvarint())
 }
@@ -76,6 +76,9 @@ func (schema *Schema) MarkErased(values []Value, rule *ConfidentialRule) {
 		values[schema.GetOrdinal(id)].scale = 1
 	}
 }
+
+// IsMarkedErased reports whether MarkErased has changed the value.
+func (value Value) IsMarkedErased() bool { return value.IsSealed() && value.scale != 0 }
 
 // IsSealed reports whether the value stands for that of a confidential column. Its Bytes are the row's Cell.
 func (value Value) IsSealed() bool { return value.kind == KindSealed }

@@ -114,6 +114,16 @@ func TestToolsShowNoErasedValue(t *testing.T) {
 		require.Contains(t, output, publicMarker)
 		require.NotContains(t, output, secretMarker)
 	}
+	databaseDirectory := t.TempDir()
+	runWithToken(t, verifier, verifier.Token, "vinterdb-audit", "--genesis", network.GenesisFile, "export", "--database", "trade", "--height", pastHeight, "--disclose", "--output", databaseDirectory)
+	for _, exported := range []string{directory, databaseDirectory} {
+		require.Regexp(t, `7,party2,party1,<erased \d+.\d>,<erased \d+.\d>`, string(readFiles(t, exported)))
+		require.Contains(t, clustertest.RunCommand(t, "vinterdb-audit", "--genesis", network.GenesisFile, "verify", exported).Stdout, "declared 1 payload erased")
+		result := clustertest.RunCommand(t, "vinterdb", "sql", "--genesis", network.GenesisFile, "--export", exported, "-e",
+			"SELECT id FROM deliveries WHERE IS_READABLE(driver); SELECT driver FROM deliveries WHERE id = 7")
+		require.Equal(t, "8\n", result.Stdout, result.Stderr)
+		require.Contains(t, result.Stderr, "the exporting verifier declared it erased")
+	}
 }
 
 func TestSQLReadsWhatAnExportDiscloses(t *testing.T) {
@@ -128,7 +138,7 @@ func TestSQLReadsWhatAnExportDiscloses(t *testing.T) {
 	result := clustertest.RunCommand(t, "vinterdb", "sql", "--genesis", network.GenesisFile, "--export", directory, "-e",
 		"SELECT COUNT(*), SUM(IF(IS_READABLE(price), price, 0)) FROM offers; SELECT SUM(price) FROM offers")
 	require.Equal(t, "3\t40\n", result.Stdout, result.Stderr)
-	require.Contains(t, result.Stderr, "1143")
+	require.Regexp(t, "1143.*the export does not open it", result.Stderr)
 }
 
 func (network *network) waitForQuorum(verifier cluster.Node) {

@@ -116,6 +116,8 @@ func NewUnreadableError(subject string, cause *keyring.UnreadableError) *sqlerro
 		code = sqlerror.CodeWriteRefused
 	case keyring.NotReader:
 		remedy = "; IS_READABLE(column) selects the rows that it can read"
+	case keyring.NotExported:
+		remedy = "; that needs an export with --disclose from one of its readers, and a valid value that is not erased"
 	}
 	return sqlerror.NewError(code, "%s cannot be read: %v%s", subject, reason, remedy)
 }

@@ -15,11 +15,11 @@ import (
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
-// emptySetID names a reader set without members.
-const emptySetID = 1
+// closedSetID and erasedSetID name reader sets without members.
+const closedSetID, erasedSetID = 1, 2
 
 // disclosedValues lets the SQL engine read what exports disclose, as a node reads columns under SELECT BY ALL. Each other
-// confidential value gets the empty reader set. A payload's position is its offset in file plus 1.
+// confidential value gets an empty reader set. A payload's position is its offset in file plus 1.
 type disclosedValues struct {
 	networkID proof.Hash
 	file      *os.File
@@ -28,10 +28,14 @@ type disclosedValues struct {
 }
 
 func createDisclosedValues(directory string, store *state.Store, networkID proof.Hash) (*disclosedValues, error) {
-	row := (&catalog.ReaderSet{ID: emptySetID}).EncodeRows()[0]
 	if err := commitBatch(store, func(writer *state.Writer) error {
-		_, err := writer.Put(row.Table, nil, state.Write{Key: row.Key, Data: row.Data, Columns: table.AllColumns})
-		return err
+		for _, id := range []proof.Position{closedSetID, erasedSetID} {
+			row := (&catalog.ReaderSet{ID: id}).EncodeRows()[0]
+			if _, err := writer.Put(row.Table, nil, state.Write{Key: row.Key, Data: row.Data, Columns: table.AllColumns}); err != nil {
+				return err
+			}
+		}
+		return nil
 	}); err != nil {
 		return nil, err
 	}
@@ -48,7 +52,10 @@ func (disclosed *disclosedValues) replaceCells(schema *table.Schema, values []ta
 			continue
 		}
 		cell, err := table.DecodeCell(*encoded)
-		if cell.ReaderSet = emptySetID; err == nil && !values[schema.GetOrdinal(rule.Columns[0])].IsSealed() {
+		first := values[schema.GetOrdinal(rule.Columns[0])]
+		if cell.ReaderSet = closedSetID; first.IsMarkedErased() {
+			cell.ReaderSet = erasedSetID
+		} else if err == nil && !first.IsSealed() {
 			cell.LastColumn = rule.GetLastColumn()
 			err = disclosed.addPayload(&cell, confidential.AppendPlaintext(nil, schema, rule, values))
 		}
@@ -71,7 +78,15 @@ func (disclosed *disclosedValues) addPayload(cell *table.Cell, plaintext []byte)
 
 // finish returns the keyring that reads the values.
 func (disclosed *disclosedValues) finish(node readOnlyNode) (*keyring.Keyring, error) {
-	return keyring.New(keyring.Config{Store: node.store, Payloads: disclosed, GetMembership: node.ledger.Membership().Latest}), disclosed.writer.Flush()
+	config := keyring.Config{Store: node.store, Payloads: disclosed, GetMembership: node.ledger.Membership().Latest, ExplainExclusion: explainExclusion}
+	return keyring.New(config), disclosed.writer.Flush()
+}
+
+func explainExclusion(cell *table.Cell) keyring.Reason {
+	if cell.ReaderSet == erasedSetID {
+		return keyring.DeclaredErased
+	}
+	return keyring.NotExported
 }
 
 // ReadPayload implements payload.Reader.

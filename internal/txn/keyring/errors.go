@@ -21,15 +21,20 @@ const (
 	Erased
 	// OtherSecret means that the party's private key is encrypted under a secret that this node does not have.
 	OtherSecret
+	// NotExported and DeclaredErased occur only in queries of an export.
+	NotExported
+	DeclaredErased
 )
 
 var reasonTexts = [...]string{
-	NotReader:   "this party is not one of its readers",
-	Invalid:     "its writer made it invalid",
-	NotFetched:  "this node has not fetched it yet, or has yet to apply an erasure request",
-	Lost:        "no node has its payload",
-	Erased:      "it was erased",
-	OtherSecret: "this node's party_secret_file does not open the party's reader key",
+	NotReader:      "this party is not one of its readers",
+	Invalid:        "its writer made it invalid",
+	NotFetched:     "this node has not fetched it yet, or has yet to apply an erasure request",
+	Lost:           "no node has its payload",
+	Erased:         "it was erased",
+	OtherSecret:    "this node's party_secret_file does not open the party's reader key",
+	NotExported:    "the export does not open it",
+	DeclaredErased: "the exporting verifier declared it erased",
 }
 
 func (reason Reason) String() string { return reasonTexts[reason] }

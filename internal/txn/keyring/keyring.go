@@ -15,6 +15,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/storage/state"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/confidential"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // Secret encrypts named values under the party's secret, and decrypts those of that secret and of the ones that it replaced.
@@ -35,6 +36,8 @@ type Config struct {
 	Erasures *erasure.Tracker
 	// GetMembership returns the membership in force after the newest height of Store.
 	GetMembership func() *proof.Membership
+	// ExplainExclusion, unless it is nil, replaces NotReader as the reason for a cell whose set lacks the party.
+	ExplainExclusion func(*table.Cell) Reason
 	// Origin is nil for a node that only reads.
 	Origin Origin
 }

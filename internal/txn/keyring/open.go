@@ -92,6 +92,8 @@ func (keyring *Keyring) unwrapKey(ctx context.Context, cell *table.Cell) (key co
 	set, err := keyring.getSet(ctx, proof.Position(cell.ReaderSet))
 	if err != nil {
 		return key, err
+	} else if explain := keyring.config.ExplainExclusion; !set.isMember && explain != nil {
+		return key, &UnreadableError{Reason: explain(cell), Author: cell.Author}
 	} else if !set.isMember {
 		return key, &UnreadableError{Reason: NotReader, Author: cell.Author}
 	}
