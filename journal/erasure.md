@@ -75,5 +75,7 @@ On four cores of a shared VM with ext4, at a load average of 60 on 32 cores, one
 
 - **An invalid value under `HIDE UNREADABLE ROWS`.** Hiding it needs a decryption in the scan's filter, so `ORDER BY created_at LIMIT 10` without an index would decrypt the whole table for every honest user. Decrypting only the rows of a writer that has been caught
   makes a query's result depend on what its node has seen before, and hides the row from the update that repairs it.
+  Hiding by default is also unsafe: a party that may only add a reader can wrap the key wrongly, and a contract whose terms a rule freezes would vanish from the other side's queries. A cell does not show whether its value was ever valid.
+  But excluding keys does not stop a writer that keeps inserting, and an ORM cannot add a condition. So the error names `ledger_hide_invalid_values`, with which a connection accepts both costs.
 - **An aborted transaction gives its keys to its readers.** They must get the key with the commit, or a writer could commit and never send it, and nobody knows the outcome before the order.
 - **A withheld payload leaves no evidence for a third party.** The log's signature proves that it had the payload, but nothing proves that it did not answer.

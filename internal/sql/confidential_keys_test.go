@@ -144,3 +144,30 @@ func TestAssigningAReaderColumnRepairsABadWrap(t *testing.T) {
 	})
 	require.Equal(t, "4150", sqltest.QueryText(t, connections[2], "SELECT price FROM deals"))
 }
+
+func TestReaderCanExcludeEveryInvalidValueAndIsToldHow(t *testing.T) {
+	network := sqltest.NewNetwork(t, nil)
+	readerNode, writerNode := network.StartNode(1, nil), network.StartNode(2, nil)
+	reader, hiding, writer := readerNode.OpenDB(""), readerNode.OpenDB("ledger_hide_invalid_values=1"), writerNode.OpenDB("")
+	for name, rules := range map[string]string{"shown": "", "hidden": ", HIDE UNREADABLE ROWS"} {
+		sqltest.ExecuteAll(t, reader, "CREATE TABLE "+name+" (id INT PRIMARY KEY, price INT) POLICY (SELECT (price) BY ('party1', 'party2')"+rules+")",
+			"INSERT INTO "+name+" VALUES (1, 10), (3, 30)")
+	}
+	writerNode.InvalidatesPayloads.Store(true)
+	sqltest.ExecuteAll(t, writer, "INSERT INTO shown VALUES (2, 20)", "INSERT INTO hidden VALUES (2, 20)")
+	for _, query := range []string{
+		"SELECT SUM(price) FROM shown WHERE price > 0 AND IS_READABLE(price)", "SELECT SUM(price) FROM hidden",
+		"SELECT SUM(price) FROM (SELECT price FROM shown ORDER BY id LIMIT 5) AS first WHERE IS_READABLE(price)",
+		"SELECT SUM(price) FROM LEDGER_CHANGES('hidden', 1, LEDGER_HEIGHT())",
+	} {
+		_, err := reader.Exec(query)
+		require.ErrorContains(t, err, "its writer made it invalid; after SET ledger_hide_invalid_values = 1", query)
+		require.Equal(t, "40", sqltest.QueryText(t, hiding, query), query)
+	}
+	_, err := hiding.Exec("SELECT SUM(price) FROM shown")
+	require.ErrorContains(t, err, "Error 1143")
+	require.Equal(t, "2", sqltest.QueryText(t, hiding, "SELECT id FROM shown WHERE NOT IS_READABLE(price)"))
+	sqltest.ExecuteAll(t, hiding, "UPDATE hidden SET price = price + 1")
+	sqltest.ExecuteAll(t, reader, "UPDATE hidden SET price = 100 WHERE id = 2")
+	require.Equal(t, "142", sqltest.QueryText(t, hiding, "SELECT SUM(price) FROM hidden"))
+}

@@ -115,7 +115,7 @@ func (execution *execution) release() {
 func (execution *execution) beginAttempt(ctx context.Context, transaction *txn.Transaction, isWrite bool) {
 	session, statement, environment := execution.session, &execution.scalar, &execution.environment
 	statement.Cancel, statement.Now, statement.Zone, statement.IsStrict = ctx, session.process.startTime, session.TimeZone, isWrite
-	statement.Party, statement.GroupConcatMaxLength = session.partyName, session.GroupConcatMaxLength
+	statement.Party, statement.GroupConcatMaxLength, statement.HidesInvalidValues = session.partyName, session.GroupConcatMaxLength, session.HidesInvalidValues
 	environment.Parameters, environment.Transaction, environment.MaxRecursionDepth = execution.template.Parameters, transaction, session.MaxRecursionDepth
 	execution.usedBytes, execution.assignedID, execution.hasAssignedID = execution.planBytes, 0, false
 	execution.checksum, execution.hasSideEffects, environment.ClaimedKeys = 0, false, nil

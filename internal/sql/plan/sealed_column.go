@@ -116,6 +116,8 @@ func NewUnreadableError(subject string, cause *keyring.UnreadableError) *sqlerro
 		code = sqlerror.CodeWriteRefused
 	case keyring.NotReader:
 		remedy = "; IS_READABLE(column) selects the rows that it can read"
+	case keyring.Invalid:
+		remedy = "; after SET ledger_hide_invalid_values = 1, IS_READABLE(column) and HIDE UNREADABLE ROWS exclude such rows"
 	case keyring.NotExported:
 		remedy = "; that needs an export with --disclose from one of its readers, and a valid value that is not erased"
 	}
@@ -125,8 +127,8 @@ func NewUnreadableError(subject string, cause *keyring.UnreadableError) *sqlerro
 // NewReadabilityTest returns IS_READABLE(column).
 func NewReadabilityTest(column *scalar.Expr) *scalar.Expr {
 	call := scalar.Call{Name: NameIsReadable, Type: scalar.BooleanType.WithNullable(false), Args: []*scalar.Expr{column}, Evaluate: evaluateComputedReadability}
-	if GetSealedColumn(column) != nil {
-		call.Args, call.Evaluate = column.Args[:1], evaluateReadability
+	if sealed := GetSealedColumn(column); sealed != nil {
+		call.Args, call.Evaluate = column.Args[:1], sealed.evaluateReadability
 	}
 	return scalar.NewCall(call)
 }
@@ -138,12 +140,21 @@ func evaluateComputedReadability(ctx *scalar.Context, node *scalar.Expr) table.V
 	return table.NewBool(true)
 }
 
-func evaluateReadability(ctx *scalar.Context, node *scalar.Expr) table.Value {
+func (sealed *SealedColumn) evaluateReadability(ctx *scalar.Context, node *scalar.Expr) table.Value {
 	value := ctx.Row[node.Args[0].Index]
 	if !value.IsSealed() {
 		return table.NewBool(true)
 	}
-	isReadable, err := ctx.Executor.(TransactionSource).GetTransaction().IsReadable(value)
+	transaction := ctx.Executor.(TransactionSource).GetTransaction()
+	isReadable, err := transaction.IsReadable(value)
+	if isReadable && ctx.HidesInvalidValues {
+		_, err = transaction.OpenValue(sealed.Schema, sealed.Ordinal, value)
+		if unreadable, isUnreadable := errors.AsType[*keyring.UnreadableError](err); isUnreadable && (unreadable.Reason == keyring.Invalid || unreadable.Reason == keyring.Erased) {
+			return table.NewBool(false)
+		} else if isUnreadable {
+			err = DescribeReadError(ctx, sealed.Schema, sealed.Ordinal, nil, err)
+		}
+	}
 	if err != nil {
 		return ctx.Fail(err)
 	}

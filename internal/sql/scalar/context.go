@@ -33,6 +33,8 @@ type Statement struct {
 	IsStrict             bool
 	Party                string
 	GroupConcatMaxLength int
+	// HidesInvalidValues is the variable ledger_hide_invalid_values.
+	HidesInvalidValues bool
 	// Random supplies RAND, UUID and RANDOM_BYTES. The default is crypto/rand.
 	Random     io.Reader
 	AddWarning func(code sqlerror.Code, message string)

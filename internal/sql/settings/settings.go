@@ -27,6 +27,7 @@ type Settings struct {
 	PostponesForeignKeys              bool
 	ImportsHistory                    bool
 	PublishesConditions               bool
+	HidesInvalidValues                bool
 	// PastSnapshot is the state that ledger_as_of selects, or nil. The engine assigns it.
 	PastSnapshot *state.Snapshot
 	Planning
@@ -173,6 +174,8 @@ func (settings *Settings) applyVariable(name string, value table.Value) (_ table
 		settings.ImportsHistory = isOn
 	case variable.PublishConditions:
 		settings.PublishesConditions = isOn
+	case variable.HideInvalidValues:
+		settings.HidesInvalidValues = isOn
 	case variable.ReserveAutoIncrement:
 		settings.ReservesAutoIncrement = isOn
 	case variable.ForeignKeyChecks:

@@ -38,6 +38,8 @@ type Node struct {
 	LosesOutcomes atomic.Bool
 	// OmitsRequestRecords makes Commit order each body without its request record, as before format version 3.
 	OmitsRequestRecords atomic.Bool
+	// InvalidatesPayloads makes Commit attach bytes that no key decrypts, as a dishonest party can.
+	InvalidatesPayloads atomic.Bool
 	// BeforeLock, if set, runs in place of the wait for each lock request.
 	BeforeLock atomic.Pointer[func() error]
 	// LacksCheckpoint makes ConfirmCommit and AppendReceipt fail, as on a node that is catching up.
@@ -109,6 +111,9 @@ func (simulated *Node) Commit(_ context.Context, request txn.CommitRequest) (txn
 		}
 		body.RequestRecord = nil
 		request.Body = body.AppendEncoding(nil)
+	}
+	for index := 0; index < len(request.Attachments) && simulated.InvalidatesPayloads.Load(); index++ {
+		request.Attachments[index] = proof.NewAttachment(request.Attachments[index].Kind, []byte("invalid"))
 	}
 	simulated.network.publishKeysBefore(request.Body)
 	ordered := simulated.network.Replay.CommitTransaction(proof.Transaction{

@@ -35,20 +35,23 @@ const (
 	NetReadTimeout         = "net_read_timeout"
 	NetWriteTimeout        = "net_write_timeout"
 	HistoricalImport       = "ledger_historical_import"
-	PublishConditions      = "ledger_publish_conditions"
-	QuoteShowCreate        = "sql_quote_show_create"
-	DefaultStorageEngine   = "default_storage_engine"
-	ReserveAutoIncrement   = "ledger_reserve_auto_increment"
-	SelectLimit            = "sql_select_limit"
-	SQLMode                = "sql_mode"
-	TimeZone               = "time_zone"
-	TransactionIsolation   = "transaction_isolation"
-	ReadOnly               = "read_only"
-	SuperReadOnly          = "super_read_only"
-	TransactionReadOnly    = "transaction_read_only"
-	UniqueChecks           = "unique_checks"
-	WaitTimeout            = "wait_timeout"
-	WarningCount           = "warning_count"
+	// HideInvalidValues keeps a dishonest writer from failing a party's queries. It is off by default, because that writer could then
+	// make a row vanish unnoticed, and because each tested row costs a decryption. Turn it on after error 1143; see journal/erasure.md.
+	HideInvalidValues    = "ledger_hide_invalid_values"
+	PublishConditions    = "ledger_publish_conditions"
+	QuoteShowCreate      = "sql_quote_show_create"
+	DefaultStorageEngine = "default_storage_engine"
+	ReserveAutoIncrement = "ledger_reserve_auto_increment"
+	SelectLimit          = "sql_select_limit"
+	SQLMode              = "sql_mode"
+	TimeZone             = "time_zone"
+	TransactionIsolation = "transaction_isolation"
+	ReadOnly             = "read_only"
+	SuperReadOnly        = "super_read_only"
+	TransactionReadOnly  = "transaction_read_only"
+	UniqueChecks         = "unique_checks"
+	WaitTimeout          = "wait_timeout"
+	WarningCount         = "warning_count"
 )
 
 // LabelForms lists the values of Label, indexed by wire.LabelField. It must not be modified.
@@ -59,6 +62,7 @@ const defaultCharacterSet, defaultCollation = "utf8mb4", "utf8mb4_0900_ai_ci"
 var definitions = map[access][]Definition{
 	accessWritable: {
 		{Name: AsOf}, newText(CommitResult, "ok", "ok", "receipt"), newText(Label, "database", LabelForms...), newText(IdempotencyKey, ""),
+		newFlag(HideInvalidValues, false),
 		newFlag(HistoricalImport, false), newFlag(PublishConditions, false), newFlag(ReserveAutoIncrement, true), newFlag(KeepRowCount, false), newText(DefaultDatabasePolicy, ""),
 		newFlag(Autocommit, true), newFlag(TransactionReadOnly, false), newFlag(ForeignKeyChecks, true), newFlag(UniqueChecks, true),
 		newText(TransactionIsolation, "SERIALIZABLE", "READ-UNCOMMITTED", "READ-COMMITTED", "REPEATABLE-READ", "SERIALIZABLE"),
