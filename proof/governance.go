@@ -244,6 +244,9 @@ func (membership *Membership) replaceLogNode(replacement *LogNodeReplacement) er
 	if index < 0 {
 		return NewInvalidError("removed node=%d is not a log node", replacement.Removed)
 	}
+	if len(membership.LogNodes) == 1 && membership.Rules().ProtectsSingleLogNode() {
+		return NewInvalidError("node=%d is the only log node, which only a recovery can replace: propose recover-fork", replacement.Removed)
+	}
 	if replacement.Added.ID == replacement.Removed {
 		return NewInvalidError("added log node must not reuse id=%d", replacement.Removed)
 	}

@@ -126,6 +126,7 @@ export class Membership {
         break;
       case 'replace_log_node':
         checkEqual(`role of removed node=${value.removed}`, 'log', this.#nodes.get(value.removed)?.role);
+        check(this.#formatVersion < 4n || this.#listNodes(0n).length > 1, `node=${value.removed} is the only log node`);
         this.#nodes.delete(value.removed);
         this.#replaceNodes(0n, [...this.#listNodes(0n), value.added]);
         break;

@@ -124,7 +124,7 @@ func (writer *vectorWriter) addReceipts() proof.Height {
 }
 
 func (writer *vectorWriter) addKeyChanges(receiptHeight proof.Height) {
-	logNodes := []proof.Node{prooftest.NewNode(30, "log30", proof.RoleLog, 0)}
+	logNodes := []proof.Node{prooftest.NewNode(30, "log30", proof.RoleLog, 0), prooftest.NewNode(32, "log32", proof.RoleLog, 0), prooftest.NewNode(33, "log33", proof.RoleLog, 0)}
 	checkpoint := writer.SignCheckpoint()
 	for _, action := range []proof.ConfigAction{
 		{ChangeBranch: &proof.ForkRecovery{SurvivingHeight: checkpoint.Height, SurvivingRoot: checkpoint.Root, LogNodes: logNodes}},

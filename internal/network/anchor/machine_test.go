@@ -321,8 +321,10 @@ func TestNoMajorityOfLogNodesRetiresWithinATrustPeriod(t *testing.T) {
 		_, err = replace(ledger, 1, start.Add(period+time.Hour))
 		require.NoError(t, err)
 	}
-	_, err = replace(second.startBranch(100), 0, late)
-	require.ErrorContains(t, err, "the only log node")
+	single := second.startBranch(100).history
+	next := *single.Latest()
+	next.LogNodes = []proof.Node{newLogNode(200)}
+	require.ErrorContains(t, anchor.CheckReplacement(single, &next, late, nil), "the only log node", "below format version 4, only this check refuses it")
 }
 
 func FuzzCheckAnchor(f *testing.F) {

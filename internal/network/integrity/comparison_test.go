@@ -114,7 +114,7 @@ func TestCheckpointOfUnknownLogKeysStartsAComparison(t *testing.T) {
 }
 
 func TestUnrecordedLogKeyAloneStopsNoWrites(t *testing.T) {
-	own, forged := ledgertest.OpenStore(t, prooftest.NewGenesis(3, 1, 1)), ledgertest.OpenStore(t, prooftest.NewGenesis(3, 1, 1))
+	own, forged := ledgertest.OpenStore(t, newVersion3Genesis()), ledgertest.OpenStore(t, newVersion3Genesis())
 	member := startComparer(t, "party1-verifier", fillLedger(t, own, "own", 5), nil)
 	approved := startComparer(t, "log4", fillLedger(t, forged, "forged", 2, replaceLogNode), nil)
 	require.NoError(t, approved.compareWithPeer(t.Context(), member.runtime.Self))

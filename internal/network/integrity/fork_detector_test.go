@@ -27,6 +27,13 @@ func newTestForkDetector(t testing.TB, body string, batchCount int) *ForkDetecto
 	return newDetectorFromGenesis(t, prooftest.NewGenesis(3, 1, 1), body, batchCount)
 }
 
+// newVersion3Genesis has one log node, which a quorum can replace only below format version 4.
+func newVersion3Genesis() *proof.Genesis {
+	genesis := prooftest.NewGenesis(3, 1, 1)
+	prooftest.SetFormatVersion(genesis, 3)
+	return genesis
+}
+
 func newDetectorFromGenesis(t testing.TB, genesis *proof.Genesis, body string, batchCount int) *ForkDetector {
 	store := ledgertest.OpenStore(t, genesis)
 	for range batchCount {
@@ -70,7 +77,7 @@ func TestForkStopsWritesOnBothBranchesDespiteAcknowledgement(t *testing.T) {
 
 func TestForkUnderRetiredKeysOnlyRaisesAnAlarm(t *testing.T) {
 	for _, isRetirementKnown := range []bool{true, false} {
-		detector, foreign := newTestForkDetector(t, "one", 5), newTestForkDetector(t, "other", 3).store.Checkpoint()
+		detector, foreign := newDetectorFromGenesis(t, newVersion3Genesis(), "one", 5), newDetectorFromGenesis(t, newVersion3Genesis(), "other", 3).store.Checkpoint()
 		if !isRetirementKnown {
 			detector.CheckCheckpoint(foreign)
 			require.True(t, detector.IsForked(), "a node that is catching up still takes the keys as current")

@@ -19,7 +19,9 @@ func newForkedDetector(t *testing.T) *ForkDetector {
 func TestOnlyARecoveryEndsAProvenFork(t *testing.T) {
 	// The log backdates the replacement for the node that is caught up.
 	for _, isCaughtUp := range []bool{false, true} {
-		detector := newForkedDetector(t)
+		detector := newDetectorFromGenesis(t, newVersion3Genesis(), "one", 5)
+		detector.CheckCheckpoint(newDetectorFromGenesis(t, newVersion3Genesis(), "other", 3).store.Checkpoint())
+		require.True(t, detector.IsForked())
 		detector.confirmFork(func() bool { return isCaughtUp })
 		var replacedAt proof.Timestamp
 		if !isCaughtUp {

@@ -16,7 +16,7 @@ import (
 )
 
 func TestNodeCatchesUpAfterAllItsPeersWereReplaced(t *testing.T) {
-	network := newTestNetwork(t)
+	network := newTestNetworkWithGenesis(t, newVersion3Genesis(3))
 	network.listeners["rotated"] = network.listeners["party1-verifier"]
 	for _, name := range []string{"log1", "party1-replica2", "party1-replica3"} {
 		require.NoError(t, network.listeners[name].Close())
@@ -41,7 +41,7 @@ func TestNodeCatchesUpAfterAllItsPeersWereReplaced(t *testing.T) {
 }
 
 func TestEmptyNodeFindsTheNewLogNodeThroughASiblingWithoutTheBatches(t *testing.T) {
-	network := newTestNetworkWithGenesis(t, prooftest.NewGenesis(1, 1, 1))
+	network := newTestNetworkWithGenesis(t, newVersion3Genesis(1))
 	require.NoError(t, network.listeners["log1"].Close())
 	sibling := network.startServer("party1-replica1")
 	sibling.endpoint.Handle(ServiceName, func(context.Context, *transport.Conn) error { return errors.New("the heights are pruned") })
@@ -73,7 +73,7 @@ func TestFallbackSourceDeliversNoHeartbeats(t *testing.T) {
 func TestFallbackSourceCannotServeABranchOfRetiredLogKeys(t *testing.T) {
 	for name, carriesReplacement := range map[string]bool{"without the replacement": false, "with the replacement in the last batch": true} {
 		t.Run(name, func(t *testing.T) {
-			network := newTestNetwork(t)
+			network := newTestNetworkWithGenesis(t, newVersion3Genesis(3))
 			verifier, late := network.startServer("party1-verifier"), network.startServer("party1-replica1")
 			change := approveLogReplacement(t, late.endpoint.Membership())
 			ledgertest.CommitBatch(t, verifier.store, nil, []byte("forged"))

@@ -68,7 +68,7 @@ func TestCheckpointFromAnotherPartyMakesTheSiblingsStale(t *testing.T) {
 }
 
 func TestOnlyACheckpointOfCurrentLogKeysRefutesAHeartbeat(t *testing.T) {
-	store := ledgertest.OpenStore(t, prooftest.NewGenesis(1, 3, 1))
+	store := ledgertest.OpenStore(t, newVersion3Genesis(3))
 	commitLogReplacement(t, store)
 	retired, current, head := store.Membership().At(1), store.Membership().Latest(), store.Checkpoint().LogHead
 	confirmation := Confirmation{LogHead: head, ConfirmedAt: time.Now().Add(time.Hour)}

@@ -94,7 +94,7 @@ func TestNodeStopsFetchingWhileItsDiskIsFull(t *testing.T) {
 }
 
 func TestCatchUpAcrossLogKeyChangeWithoutLeader(t *testing.T) {
-	network := newTestNetwork(t)
+	network := newTestNetworkWithGenesis(t, newVersion3Genesis(3))
 	sibling := network.startServer("party1-replica1")
 	for height := 1; height <= 3*maxGroupBatches; height++ {
 		var change *proof.ConfigChange

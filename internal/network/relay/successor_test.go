@@ -2,19 +2,24 @@ package relay
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
+
+// newVersion3Genesis has one log node, which a quorum can replace only below format version 4.
+func newVersion3Genesis(replicaCount int) *proof.Genesis {
+	genesis := prooftest.NewGenesis(1, replicaCount, 1)
+	prooftest.SetFormatVersion(genesis, 3)
+	return genesis
+}
 
 func approveLogReplacement(t *testing.T, membership *proof.Membership) *proof.ConfigChange {
 	replacement := &proof.LogNodeReplacement{Removed: 1, Added: prooftest.NewNode(99, "log2", proof.RoleLog, 0)}
@@ -30,7 +35,7 @@ func commitLogReplacement(t *testing.T, store *ledger.Store) {
 }
 
 func TestUnrecordedReplacementProvesNoSuccessor(t *testing.T) {
-	store := ledgertest.OpenStore(t, prooftest.NewGenesis(1, 3, 1))
+	store := ledgertest.OpenStore(t, newVersion3Genesis(3))
 	known := store.Membership().Latest()
 	change := approveLogReplacement(t, known)
 	ledgertest.CommitBatch(t, store, nil, []byte("genuine"))
@@ -40,7 +45,7 @@ func TestUnrecordedReplacementProvesNoSuccessor(t *testing.T) {
 
 func TestPrunedSiblingProvesTheSuccessorWithoutItsVerifier(t *testing.T) {
 	store, err := ledger.Open(ledger.Options{
-		FS: vfs.NewMem(), Directory: "/ledger", Genesis: prooftest.NewGenesis(1, 3, 1), SegmentBytes: 16 << 10, CacheBytes: 1, IsPrunable: true,
+		FS: vfs.NewMem(), Directory: "/ledger", Genesis: newVersion3Genesis(3), SegmentBytes: 16 << 10, CacheBytes: 1, IsPrunable: true,
 		History: func([]byte) ([]byte, error) { return nil, errors.New("connection refused") },
 	})
 	require.NoError(t, err)
@@ -59,7 +64,7 @@ func TestPrunedSiblingProvesTheSuccessorWithoutItsVerifier(t *testing.T) {
 }
 
 func TestUnrecordedSuccessorOfASingleLogNodeHaltsNoNode(t *testing.T) {
-	network := newTestNetwork(t)
+	network := newTestNetworkWithGenesis(t, newVersion3Genesis(3))
 	forger, restarted := network.startServer("party1-verifier"), network.startServer("party1-replica1")
 	commitLogReplacement(t, forger.store) // The proof has only the signature of the approved key.
 	logNode := network.startServer("log1")
@@ -73,14 +78,15 @@ func TestUnrecordedSuccessorOfASingleLogNodeHaltsNoNode(t *testing.T) {
 }
 
 func TestUnrecordedSuccessorOfASingleLogNodeServesNoLedger(t *testing.T) {
-	network := newTestNetwork(t)
-	forger, restarted := network.startServer("party1-verifier"), network.startServer("party1-replica1")
-	commitLogReplacement(t, forger.store)
-	restarted.startSubscriber()
-	waitUntil(t, "the node has copied the forged ledger", func() bool { return restarted.store.CheckpointHeight() == forger.store.CheckpointHeight() })
-	var violation error
-	if logNodes := restarted.store.Membership().Latest().LogNodes; logNodes[0].Name != "log1" {
-		violation = fmt.Errorf("the node follows %s, which only that node's own key has confirmed", logNodes[0].Name)
-	}
-	bugtest.ExpectFailure(t, "journal/bugs/unrecorded-successor-serves-a-ledger.md", violation)
+	store := ledgertest.OpenStore(t, prooftest.NewGenesis(1, 3, 1))
+	membership := store.Membership().Latest()
+	change, err := membership.Propose(proof.ConfigAction{SetLimits: new(proof.DefaultLimits())})
+	require.NoError(t, err)
+	change.Action = proof.ConfigAction{ReplaceLogNode: &proof.LogNodeReplacement{Removed: 1, Added: prooftest.NewNode(99, "log2", proof.RoleLog, 0)}}
+	change.Approve(membership.GetSigningID(), membership.Parties[0].ID, prooftest.DeriveKey(membership.Parties[0].Name))
+	require.ErrorContains(t, store.Append(ledgertest.BuildBatch(store, change)), "the only log node")
+
+	ledgertest.CommitBatch(t, store, nil, []byte("genuine"))
+	_, err = verifySuccessor(change.Append(canon.AppendCount(store.Checkpoint().Append(nil), 1)), membership)
+	require.ErrorContains(t, err, "the only log node")
 }

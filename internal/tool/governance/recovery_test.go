@@ -24,7 +24,7 @@ func TestForkedNodeRefusesToSubmitALogNodeReplacement(t *testing.T) {
 	config.HTTP.Listen = server.Listener.Addr().String()
 	// Without a key, a submission that passes the check fails before it dials a log node.
 	config.KeyFile = "missing.key"
-	membership, err := proof.NewMembership(prooftest.NewGenesis(1, 1, 1))
+	membership, err := proof.NewMembership(prooftest.NewGenesis(1, 1, 3))
 	require.NoError(t, err)
 	action, err := BuildLogNodeReplacement(&MembershipState{Membership: membership}, []string{"log1", "log1/descriptor.json"})
 	require.NoError(t, err)

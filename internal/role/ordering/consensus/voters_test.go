@@ -15,6 +15,7 @@ import (
 
 func TestAddedNodeIsJoiningUntilItNeedsNoPredecessor(t *testing.T) {
 	genesis := prooftest.NewGenesis(1, 1, 1)
+	prooftest.SetFormatVersion(genesis, 3) // Version 4 refuses to replace a single log node.
 	node, leaderLog := &testNode{t: t, store: ledgertest.OpenStore(t, genesis)}, ledgertest.OpenStore(t, genesis)
 	original := leaderLog.Membership().Latest()
 	replacement := &proof.LogNodeReplacement{Removed: 1, Added: prooftest.NewNode(9, "log9", proof.RoleLog, 0)}

@@ -140,12 +140,12 @@ func (h *host) injectPartition() {
 	w.filterMessage = func(sender, receiver *host, _ consensus.Message) verdict { return verdicts[[2]*host{sender, receiver}] }
 }
 
-// proposeReplacement starts a successor for h, whether or not the proposal gets ordered.
+// proposeReplacement starts a successor for h, whether or not the proposal gets ordered. A single log node cannot be replaced.
 func (h *host) proposeReplacement() {
 	const maxHostCount, firstAddedID = 9, 100
 	w, leader := h.world, h.world.findLeader()
 	id, membership := proof.NodeID(firstAddedID+len(w.hosts)), w.checker.getMembership()
-	if _, isVoter := membership.FindNode(h.ID); !isVoter || leader == nil || len(w.hosts) >= maxHostCount {
+	if _, isVoter := membership.FindNode(h.ID); !isVoter || leader == nil || len(w.hosts) >= maxHostCount || len(membership.LogNodes) == 1 {
 		return
 	}
 	added := prooftest.NewNode(id, fmt.Sprintf("log%d", id), proof.RoleLog, 0)
