@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 func TestPollIntervalFollowsTheParkedTime(t *testing.T) {
@@ -101,4 +102,35 @@ func TestBlockedHandlerDoesNotStopCoalescedPolls(t *testing.T) {
 	require.NoError(t, err)
 	<-started
 	require.NoError(t, exchangeBytes(other, []byte("second\n"), random))
+}
+
+func TestPollThatIsRequestedDuringAnotherPollReadsTheLaterEvents(t *testing.T) {
+	dispatcher := startDispatcher(t)
+	// With the most pollers counted, no worker polls, and only requestPoll reports an event.
+	dispatcher.pollerCount.Store(maxPollerCount)
+	dispatcher.updateNotifications()
+	client, handler := openConnection(t, dispatcher, echoLine)
+	require.Eventually(t, handler.socket.hasDispatcher.Load, testTimeout, time.Millisecond)
+	dispatcher.pollEvents(make([]unix.EpollEvent, 2)) // A new socket has an event, because it is writable.
+	require.Eventually(t, func() bool { return handler.socket.state.Load() == stateIdle }, testTimeout, time.Millisecond)
+	defer func() {
+		dispatcher.pollerCount.Add(-maxPollerCount)
+		dispatcher.updateNotifications()
+		dispatcher.mutex.Lock()
+		defer dispatcher.mutex.Unlock()
+		dispatcher.requestPoll()
+	}()
+
+	dispatcher.mutex.Lock()
+	dispatcher.requestPoll()
+	time.Sleep(20 * time.Millisecond) // The poll runs up to the mutex. If it is later, the test passes without the race.
+	_, writeErr := io.WriteString(client, "request\n")
+	for readyCount := 0; readyCount <= 0 && writeErr == nil; {
+		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(dispatcher.epollDescriptor), Events: unix.POLLIN}}, -1)
+	}
+	dispatcher.requestPoll()
+	dispatcher.mutex.Unlock()
+	require.NoError(t, writeErr)
+	_, err := io.ReadFull(client, make([]byte, len("request\n")))
+	require.NoError(t, err)
 }

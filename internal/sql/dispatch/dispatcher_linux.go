@@ -132,13 +132,16 @@ func (dispatcher *Dispatcher) pollEvents(events []unix.EpollEvent) {
 	if dispatcher.pollInterval.Load() != 0 {
 		resetCounter(dispatcher.timerDescriptor) // The kernel starts the next interval only then.
 	}
+	// The request ends before the events are read. Otherwise a request for a later event would be merged with this one.
+	dispatcher.mutex.Lock()
+	if dispatcher.isPollRequested {
+		dispatcher.isPollRequested = false
+		resetCounter(dispatcher.eventDescriptor)
+	}
+	dispatcher.mutex.Unlock()
 	for count := len(events); count == len(events); {
 		count = readEvents(dispatcher.epollDescriptor, events)
 		dispatcher.mutex.Lock()
-		if dispatcher.isPollRequested {
-			dispatcher.isPollRequested = false
-			resetCounter(dispatcher.eventDescriptor)
-		}
 		dispatcher.deliverEvents(events[:count])
 		dispatcher.unlockAndStartTimeSlice()
 	}
