@@ -94,15 +94,15 @@ func (store *Store) FindHeightBeforeTail(tailBytes int64) (proof.Height, error) 
 }
 
 // IsSealed reports whether reading the batch at height can wait for the archive.
-func (store *Store) IsSealed(height proof.Height) bool {
-	if entry, _ := store.cache.findEntry(height); entry.batch != nil || checkHeight(height, store.Height()) != nil {
+func (ledger *batchReader) IsSealed(height proof.Height) bool {
+	if entry, _ := ledger.cache.findEntry(height); entry.batch != nil || checkHeight(height, ledger.Height()) != nil {
 		return false
 	}
-	if height <= store.PackedHeight() { // Its leaf hash depends on its whole group.
+	if height <= ledger.PackedHeight() { // Its leaf hash depends on its whole group.
 		return true
 	}
-	entry, err := store.readIndexEntry(height)
-	return err == nil && store.segments.isSealed(entry.start.segment())
+	entry, err := ledger.readIndexEntry(height)
+	return err == nil && ledger.segments.isSealed(entry.start.segment())
 }
 
 func (store *Store) sealSegment(ctx context.Context, number uint32) error {

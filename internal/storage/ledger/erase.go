@@ -46,29 +46,29 @@ func eraseHashes(record []byte) {
 }
 
 // readRecord returns the first length bytes of the record at height, as it was before sealing.
-func (store *Store) readRecord(height proof.Height, entry indexEntry, length int) ([]byte, error) {
+func (ledger *batchReader) readRecord(height proof.Height, entry indexEntry, length int) ([]byte, error) {
 	record := make([]byte, length)
-	if err := store.segments.readAt(record, entry.start); err != nil || recordKind(record[durable.RecordHeaderSize]) != recordErasedBatch {
+	if err := ledger.segments.readAt(record, entry.start); err != nil || recordKind(record[durable.RecordHeaderSize]) != recordErasedBatch {
 		return record, err
 	}
-	if !store.segments.isSealed(entry.start.segment()) { // Only the hash of a frame can replace the checksum.
+	if !ledger.segments.isSealed(entry.start.segment()) { // Only the hash of a frame can replace the checksum.
 		return nil, fmt.Errorf("%w: record kind=%d in a segment that is not sealed", durable.ErrCorrupt, recordErasedBatch)
 	}
 	record = make([]byte, recordOverhead+entry.encodedSize)
-	if err := store.segments.readAt(record, entry.start); err != nil {
+	if err := ledger.segments.readAt(record, entry.start); err != nil {
 		return nil, err
 	}
-	return record[:length], store.restoreHashes(height, record)
+	return record[:length], ledger.restoreHashes(height, record)
 }
 
 // restoreHashes is the inverse of eraseHashes.
-func (store *Store) restoreHashes(height proof.Height, record []byte) error {
+func (ledger *batchReader) restoreHashes(height proof.Height, record []byte) error {
 	header, err := proof.DeriveHeader(record[recordOverhead:])
 	if err != nil {
 		return markCorrupt(err)
 	}
 	if height%maxErasedChainLength != 1 {
-		previous, err := readOrFetch(store, height-1, store.readUncheckedHeader, store.fetchHeader)
+		previous, err := readOrFetch(ledger, height-1, ledger.readUncheckedHeader, ledger.fetchHeader)
 		if err != nil {
 			return err
 		}

@@ -33,23 +33,23 @@ func (entry indexEntry) encode() []byte {
 	return durable.AppendChecksum(buffer, 0)
 }
 
-func (store *Store) readIndexEntry(height proof.Height) (entry indexEntry, err error) {
-	isPacked := height <= store.PackedHeight()
+func (ledger *batchReader) readIndexEntry(height proof.Height) (entry indexEntry, err error) {
+	isPacked := height <= ledger.PackedHeight()
 	if !isPacked {
-		entry, err = store.readUnpackedEntry(uint64(height - 1))
+		entry, err = ledger.readUnpackedEntry(uint64(height - 1))
 	}
-	if isPacked || err != nil && height <= store.PackedHeight() { // Packing may have overlapped the read.
-		entry, err = store.readPackedEntry(uint64(height - 1))
+	if isPacked || err != nil && height <= ledger.PackedHeight() { // Packing may have overlapped the read.
+		entry, err = ledger.readPackedEntry(uint64(height - 1))
 	}
 	if err != nil {
-		return indexEntry{}, store.describeReadError(height, fmt.Errorf("index: %w", err))
+		return indexEntry{}, ledger.describeReadError(height, fmt.Errorf("index: %w", err))
 	}
 	return entry, nil
 }
 
-func (store *Store) readUnpackedEntry(leafIndex uint64) (indexEntry, error) {
+func (ledger *batchReader) readUnpackedEntry(leafIndex uint64) (indexEntry, error) {
 	entry := make([]byte, indexEntrySize)
-	err := store.index.Read(leafIndex, entry)
+	err := ledger.index.Read(leafIndex, entry)
 	if err == nil {
 		_, err = durable.VerifyChecksum(entry)
 	}
@@ -60,18 +60,18 @@ func (store *Store) readUnpackedEntry(leafIndex uint64) (indexEntry, error) {
 }
 
 // FindHeightByPosition returns the height of the batch that holds the transaction at position.
-func (store *Store) FindHeightByPosition(position proof.Position) (proof.Height, error) {
-	last := &store.published.Load().header
+func (ledger *batchReader) FindHeightByPosition(position proof.Position) (proof.Height, error) {
+	last := &ledger.published.Load().header
 	if position == 0 || position >= last.NextPosition() {
 		return 0, fmt.Errorf("position=%d is %w, which has %d transactions", position, ErrNotFound, last.NextPosition()-1)
 	}
-	height, err := store.findLastHeight(last.Height, indexEntry{nextPosition: position, timestamp: math.MaxInt64})
+	height, err := ledger.findLastHeight(last.Height, indexEntry{nextPosition: position, timestamp: math.MaxInt64})
 	return height + 1, err
 }
 
 // FindHeightByTime returns the highest height whose timestamp is at most timestamp, or 0.
-func (store *Store) FindHeightByTime(timestamp proof.Timestamp) (proof.Height, error) {
-	return store.findLastHeight(store.Height(), indexEntry{nextPosition: math.MaxUint64, timestamp: timestamp})
+func (ledger *batchReader) FindHeightByTime(timestamp proof.Timestamp) (proof.Height, error) {
+	return ledger.findLastHeight(ledger.Height(), indexEntry{nextPosition: math.MaxUint64, timestamp: timestamp})
 }
 
 func (entry indexEntry) isWithin(limit indexEntry) bool {
@@ -79,14 +79,14 @@ func (entry indexEntry) isWithin(limit indexEntry) bool {
 }
 
 // findLastHeight returns the highest height up to upper whose position and timestamp are within limit, or 0.
-func (store *Store) findLastHeight(upper proof.Height, limit indexEntry) (proof.Height, error) {
+func (ledger *batchReader) findLastHeight(upper proof.Height, limit indexEntry) (proof.Height, error) {
 	for {
-		pruned := store.base.Load()
+		pruned := ledger.base.Load()
 		last := &pruned.header
 		if last.Height > 0 && !(indexEntry{nextPosition: last.NextPosition(), timestamp: last.Timestamp}).isWithin(limit) {
-			return store.fetchLastHeight(limit)
+			return ledger.fetchLastHeight(limit)
 		}
-		if height, err := store.searchIndex(last.Height, upper, limit); store.base.Load() == pruned {
+		if height, err := ledger.searchIndex(last.Height, upper, limit); ledger.base.Load() == pruned {
 			return height, err
 		}
 	}
@@ -94,12 +94,12 @@ func (store *Store) findLastHeight(upper proof.Height, limit indexEntry) (proof.
 
 // searchIndex is findLastHeight for a result of at least lower. It steps back from upper in doubling strides
 // before it bisects, so a search for a recent batch stays within the entries that are in memory.
-func (store *Store) searchIndex(lower, upper proof.Height, limit indexEntry) (proof.Height, error) {
+func (ledger *batchReader) searchIndex(lower, upper proof.Height, limit indexEntry) (proof.Height, error) {
 	var stride proof.Height
 	for lower < upper {
 		stride = min(stride, (upper-lower)/2)
 		height := upper - stride
-		entry, err := store.readIndexEntry(height)
+		entry, err := ledger.readIndexEntry(height)
 		if err != nil {
 			return 0, err
 		}

@@ -71,19 +71,19 @@ func (store *Store) findLastGroupEnd(maxHeight proof.Height, lastNumber uint32) 
 	return 0, nil
 }
 
-func (store *Store) loadAdoptedHeight() error {
-	encoded, err := adoptedFormat.ReadFile(store.options.FS, store.getPath(adoptedFileName))
+func (appender *appender) loadAdoptedHeight() error {
+	encoded, err := adoptedFormat.ReadFile(appender.options.FS, appender.getPath(adoptedFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	reader := canon.NewReader(encoded)
-	store.adoptedHeight = proof.Height(reader.ReadUvarint())
+	appender.adoptedHeight = proof.Height(reader.ReadUvarint())
 	return err
 }
 
 // AdoptedHeight returns the height up to which this node has not received the batches itself, or 0.
-func (store *Store) AdoptedHeight() proof.Height {
-	return min(store.adoptedHeight, store.PackedHeight())
+func (ledger *batchReader) AdoptedHeight() proof.Height {
+	return min(ledger.adoptedHeight, ledger.PackedHeight())
 }
 
 // VerifyAdopted checks a store that was opened on the files of another party's ExportSealed. cover leads from its last height to

@@ -19,20 +19,20 @@ type JoinPoint struct {
 }
 
 // EncodeJoinPoint returns the join point at the end of a statement about this ledger.
-func (store *Store) EncodeJoinPoint(statement *proof.QuorumStatement) ([]byte, error) {
+func (ledger *batchReader) EncodeJoinPoint(statement *proof.QuorumStatement) ([]byte, error) {
 	height := statement.LastHeight
-	history := store.Membership().TruncateAfter(height)
+	history := ledger.Membership().TruncateAfter(height)
 	buffer := AppendChanges(statement.Append(nil), history, 0, height)
 	for _, applied := range history.Changes() {
-		header, headerErr := store.ReadHeader(applied.Height)
-		path, err := store.ProveInclusion(applied.Height, height)
+		header, headerErr := ledger.ReadHeader(applied.Height)
+		path, err := ledger.ProveInclusion(applied.Height, height)
 		if err := errors.Join(headerErr, err); err != nil {
 			return nil, err
 		}
 		buffer = proof.AppendHashes(canon.AppendBytes(buffer, header.Append(nil)), path)
 	}
-	header, headerErr := store.ReadHeader(height)
-	cover, err := merkle.AppendCover(nil, store.tree, 0, uint64(height)-1)
+	header, headerErr := ledger.ReadHeader(height)
+	cover, err := merkle.AppendCover(nil, ledger.tree, 0, uint64(height)-1)
 	return proof.AppendHashes(canon.AppendBytes(buffer, header.Append(nil)), cover), errors.Join(headerErr, err)
 }
 

@@ -20,7 +20,7 @@ const (
 	groupLength = 1 << groupLevel
 )
 
-// packedFiles replace the index and the tree up to Store.packedHeight. Store.packMutex serializes their writers.
+// packedFiles replace the index and the tree up to batchReader.packedHeight. Store.packMutex serializes their writers.
 type packedFiles struct {
 	index packedIndex
 	// tree has the roots of the groups as its leaves.
@@ -34,23 +34,25 @@ type leafGroup struct {
 }
 
 // PackedHeight returns a height up to which all but the last segment of batches is sealed, or 0.
-func (store *Store) PackedHeight() proof.Height { return proof.Height(store.packedHeight.Load()) }
+func (ledger *batchReader) PackedHeight() proof.Height {
+	return proof.Height(ledger.packedHeight.Load())
+}
 
-func (store *Store) openPackedFiles() (*packedFiles, error) {
-	if files := store.packed.Load(); files != nil {
+func (appender *appender) openPackedFiles() (*packedFiles, error) {
+	if files := appender.packed.Load(); files != nil {
 		return files, nil
 	}
-	groupCount := store.packedHeight.Load() / groupLength
-	index, err := store.openPackedIndex(groupCount)
+	groupCount := appender.packedHeight.Load() / groupLength
+	index, err := appender.openPackedIndex(groupCount)
 	if err != nil {
 		return nil, err
 	}
-	tree, err := hashtree.Open(hashtree.Options{FS: store.options.FS, Path: store.getPath(packedTreeFileName), Size: groupCount})
+	tree, err := hashtree.Open(hashtree.Options{FS: appender.options.FS, Path: appender.getPath(packedTreeFileName), Size: groupCount})
 	if err != nil {
 		return nil, errors.Join(err, index.close())
 	}
-	store.packed.Store(&packedFiles{index: index, tree: tree})
-	return store.packed.Load(), nil
+	appender.packed.Store(&packedFiles{index: index, tree: tree})
+	return appender.packed.Load(), nil
 }
 
 // loadFrontier returns the frontier of the log tree at the end of a group.
@@ -115,24 +117,24 @@ func (store *Store) copyGroups(ctx context.Context, files *packedFiles, groupCou
 	return err
 }
 
-func (store *Store) readIndexGroup(number uint64) (group indexGroup, err error) {
-	if number < store.packedHeight.Load()/groupLength {
-		return store.packed.Load().index.readGroup(number)
+func (ledger *batchReader) readIndexGroup(number uint64) (group indexGroup, err error) {
+	if number < ledger.packedHeight.Load()/groupLength {
+		return ledger.packed.Load().index.readGroup(number)
 	}
 	for ordinal := 0; ordinal < groupLength && err == nil; ordinal++ {
-		group[ordinal], err = store.readIndexEntry(proof.Height(number*groupLength) + proof.Height(ordinal) + 1)
+		group[ordinal], err = ledger.readIndexEntry(proof.Height(number*groupLength) + proof.Height(ordinal) + 1)
 	}
 	return group, err
 }
 
 // unpackAbove lets the ledger be truncated to height. The next sync point makes that durable.
-func (store *Store) unpackAbove(height proof.Height) error {
-	if height >= store.PackedHeight() {
+func (appender *appender) unpackAbove(height proof.Height) error {
+	if height >= appender.PackedHeight() {
 		return nil
 	}
-	files, number := store.packed.Load(), uint64(height)/groupLength
+	files, number := appender.packed.Load(), uint64(height)/groupLength
 	group, indexErr := files.index.readGroup(number)
-	leaves, leafErr := store.readPackedLeaves(number)
+	leaves, leafErr := appender.readPackedLeaves(number)
 	frontier, err := files.loadFrontier(proof.Height(number * groupLength))
 	if err := errors.Join(indexErr, leafErr, err); err != nil {
 		return err
@@ -141,15 +143,15 @@ func (store *Store) unpackAbove(height proof.Height) error {
 	for _, entry := range group {
 		entries = append(entries, entry.encode()...)
 	}
-	if err := errors.Join(store.index.Restore(frontier.Size(), entries), store.tree.Restore(frontier, leaves)); err != nil {
+	if err := errors.Join(appender.index.Restore(frontier.Size(), entries), appender.tree.Restore(frontier, leaves)); err != nil {
 		return err
 	}
-	store.packedHeight.Store(frontier.Size())
+	appender.packedHeight.Store(frontier.Size())
 	return nil
 }
 
-func (store *Store) readPackedEntry(leafIndex uint64) (indexEntry, error) {
-	group, err := store.packed.Load().index.readGroup(leafIndex / groupLength)
+func (ledger *batchReader) readPackedEntry(leafIndex uint64) (indexEntry, error) {
+	group, err := ledger.packed.Load().index.readGroup(leafIndex / groupLength)
 	entry := group[leafIndex%groupLength]
 	if err == nil && entry.encodedSize == 0 {
 		err = fmt.Errorf("%w: the entry awaits repair", durable.ErrCorrupt)
@@ -158,8 +160,8 @@ func (store *Store) readPackedEntry(leafIndex uint64) (indexEntry, error) {
 }
 
 // readPackedLeaves reports damage at the group's first height, because it cannot tell which header is wrong.
-func (store *Store) readPackedLeaves(number uint64) ([]proof.Hash, error) {
-	files, firstHeight := store.packed.Load(), proof.Height(number*groupLength+1)
+func (ledger *batchReader) readPackedLeaves(number uint64) ([]proof.Hash, error) {
+	files, firstHeight := ledger.packed.Load(), proof.Height(number*groupLength+1)
 	root, err := files.tree.ReadNode(0, number)
 	if err != nil {
 		return nil, err
@@ -170,28 +172,28 @@ func (store *Store) readPackedLeaves(number uint64) ([]proof.Hash, error) {
 	}
 	group := &leafGroup{root: root}
 	for ordinal := range group.leaves {
-		header, err := store.readUncheckedHeader(firstHeight + proof.Height(ordinal))
+		header, err := ledger.readUncheckedHeader(firstHeight + proof.Height(ordinal))
 		if err != nil {
 			return nil, err
 		}
 		group.leaves[ordinal] = header.Hash()
 	}
 	if actual := merkle.ComputeRoot(group.leaves[:]); actual != root {
-		return nil, store.describeReadError(firstHeight, fmt.Errorf("%w: expected root %s of %d headers, actual %s", durable.ErrCorrupt, root, groupLength, actual))
+		return nil, ledger.describeReadError(firstHeight, fmt.Errorf("%w: expected root %s of %d headers, actual %s", durable.ErrCorrupt, root, groupLength, actual))
 	}
 	slot.Store(group)
 	return group.leaves[:], nil
 }
 
 // readDiscardedNode returns a node that pruning or packing has removed from the tree file.
-func (store *Store) readDiscardedNode(level uint8, index uint64) (proof.Hash, error) {
-	if store.PrunedHeight() > 0 {
-		return store.fetchNode(level, index)
+func (ledger *batchReader) readDiscardedNode(level uint8, index uint64) (proof.Hash, error) {
+	if ledger.PrunedHeight() > 0 {
+		return ledger.fetchNode(level, index)
 	}
 	if level >= groupLevel {
-		return store.packed.Load().tree.ReadNode(level-groupLevel, index)
+		return ledger.packed.Load().tree.ReadNode(level-groupLevel, index)
 	}
-	leaves, err := store.readPackedLeaves(index << level / groupLength)
+	leaves, err := ledger.readPackedLeaves(index << level / groupLength)
 	if err != nil {
 		return proof.Hash{}, err
 	}

@@ -65,12 +65,12 @@ type packedIndex struct {
 	entries, offsets *durable.Array
 }
 
-func (store *Store) openPackedIndex(groupCount uint64) (index packedIndex, err error) {
-	index.entries, err = durable.OpenArray(store.options.FS, store.getPath(packedIndexFileName), packedEntryFormat, 1)
+func (ledger *batchReader) openPackedIndex(groupCount uint64) (index packedIndex, err error) {
+	index.entries, err = durable.OpenArray(ledger.options.FS, ledger.getPath(packedIndexFileName), packedEntryFormat, 1)
 	if err != nil {
 		return index, err
 	}
-	index.offsets, err = durable.OpenArray(store.options.FS, store.getPath(packedOffsetsFileName), packedOffsetFormat, packedOffsetSize)
+	index.offsets, err = durable.OpenArray(ledger.options.FS, ledger.getPath(packedOffsetsFileName), packedOffsetFormat, packedOffsetSize)
 	if err != nil {
 		return index, errors.Join(err, index.entries.Close())
 	}

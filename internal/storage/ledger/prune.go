@@ -29,10 +29,10 @@ func (pruned *base) encode() []byte {
 	return proof.AppendHashes(canon.AppendBytes(nil, pruned.header.Append(nil)), pruned.frontier.SubtreeRoots())
 }
 
-func (store *Store) loadBase() (*base, error) {
+func (appender *appender) loadBase() (*base, error) {
 	pruned := new(base)
-	store.base.Store(pruned)
-	encoded, err := baseFormat.ReadFile(store.options.FS, store.getPath(baseFileName))
+	appender.base.Store(pruned)
+	encoded, err := baseFormat.ReadFile(appender.options.FS, appender.getPath(baseFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return pruned, nil
 	} else if err != nil {
@@ -46,12 +46,12 @@ func (store *Store) loadBase() (*base, error) {
 }
 
 // PrunedHeight returns the height up to which batches are read from Options.History, or 0.
-func (store *Store) PrunedHeight() proof.Height { return store.base.Load().header.Height }
+func (ledger *batchReader) PrunedHeight() proof.Height { return ledger.base.Load().header.Height }
 
-func (store *Store) enableChunks() {
-	chunkBytes := uint64(store.options.SegmentBytes) / 4
-	store.index.SetChunkBytes(chunkBytes)
-	store.tree.SetChunkBytes(chunkBytes)
+func (appender *appender) enableChunks() {
+	chunkBytes := uint64(appender.options.SegmentBytes) / 4
+	appender.index.SetChunkBytes(chunkBytes)
+	appender.tree.SetChunkBytes(chunkBytes)
 }
 
 // Prune deletes the batches below maxHeight, with their index entries and tree nodes, if that frees a segment. The

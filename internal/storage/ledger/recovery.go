@@ -16,93 +16,93 @@ import (
 )
 
 // recoverFiles restores the last sync point and applies the records that follow it.
-func (store *Store) recoverFiles() error {
-	if err := durable.MakeDirectory(store.options.FS, store.options.Directory); err != nil {
+func (appender *appender) recoverFiles() error {
+	if err := durable.MakeDirectory(appender.options.FS, appender.options.Directory); err != nil {
 		return err
 	}
-	point, err := store.readSyncPoint()
+	point, err := appender.readSyncPoint()
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(store.loadAdoptedHeight(), store.restoreSyncPoint(point)); err != nil {
+	if err := errors.Join(appender.loadAdoptedHeight(), appender.restoreSyncPoint(point)); err != nil {
 		return err
 	}
-	syncMark, err := store.readSyncMark()
+	syncMark, err := appender.readSyncMark()
 	if err != nil {
 		return err
 	}
 	// Until the Sync below, syncedEnd is the start of the bytes that may exist only in the page cache.
-	store.syncedEnd = max(syncMark, point.scanStart)
-	hasTornTail, err := store.scanSegments()
+	appender.syncedEnd = max(syncMark, point.scanStart)
+	hasTornTail, err := appender.scanSegments()
 	if err != nil {
-		return fmt.Errorf("%s: %w", store.end, err)
+		return fmt.Errorf("%s: %w", appender.end, err)
 	}
-	if store.end < syncMark {
-		return fmt.Errorf("%w: the intact records end at %s, but were synced up to %s", durable.ErrCorrupt, store.end, syncMark)
+	if appender.end < syncMark {
+		return fmt.Errorf("%w: the intact records end at %s, but were synced up to %s", durable.ErrCorrupt, appender.end, syncMark)
 	}
-	if err := store.rewriteUnsyncedBytes(); err != nil {
+	if err := appender.rewriteUnsyncedBytes(); err != nil {
 		return err
 	}
-	if err := store.activateSegment(hasTornTail); err != nil {
+	if err := appender.activateSegment(hasTornTail); err != nil {
 		return err
 	}
-	store.syncedEnd = 0 // The first Sync includes the directory.
-	store.published.Store(new(store.staged))
-	if store.end == point.scanStart && (store.needsNewReader.Load() || !store.options.IsPrunable) {
-		return store.Sync()
+	appender.syncedEnd = 0 // The first Sync includes the directory.
+	appender.published.Store(new(appender.staged))
+	if appender.end == point.scanStart && (appender.needsNewReader.Load() || !appender.options.IsPrunable) {
+		return appender.Sync()
 	}
-	return store.writeSyncPoint()
+	return appender.writeSyncPoint()
 }
 
-func (store *Store) restoreSyncPoint(point syncPoint) (err error) {
-	fileSystem := store.options.FS
-	store.syncMark, err = syncMarkFormat.OpenFile(fileSystem, store.getPath(syncMarkFileName))
+func (appender *appender) restoreSyncPoint(point syncPoint) (err error) {
+	fileSystem := appender.options.FS
+	appender.syncMark, err = syncMarkFormat.OpenFile(fileSystem, appender.getPath(syncMarkFileName))
 	if err != nil {
 		return err
 	}
-	store.index, err = durable.OpenArray(fileSystem, store.getPath(indexFileName), indexFormat, indexEntrySize)
+	appender.index, err = durable.OpenArray(fileSystem, appender.getPath(indexFileName), indexFormat, indexEntrySize)
 	if err != nil {
 		return err
 	}
-	discarded, err := store.loadDiscardedFrontier(point.packedHeight)
+	discarded, err := appender.loadDiscardedFrontier(point.packedHeight)
 	if err != nil {
 		return err
 	}
-	store.index.SkipTo(discarded.Size())
-	if count := store.index.Count(); count < uint64(point.height) {
+	appender.index.SkipTo(discarded.Size())
+	if count := appender.index.Count(); count < uint64(point.height) {
 		return fmt.Errorf("%w: the index has %d entries, but was synced up to height=%d", durable.ErrCorrupt, count, point.height)
 	}
-	store.tree, err = hashtree.Open(hashtree.Options{
-		FS: fileSystem, Path: store.getPath(treeFileName), Size: uint64(point.height), Pruned: discarded, ReadPrunedNode: store.readDiscardedNode,
+	appender.tree, err = hashtree.Open(hashtree.Options{
+		FS: fileSystem, Path: appender.getPath(treeFileName), Size: uint64(point.height), Pruned: discarded, ReadPrunedNode: appender.readDiscardedNode,
 	})
 	if err != nil {
 		return err
 	}
-	if store.options.IsPrunable || point.packedHeight > 0 {
-		store.enableChunks()
+	if appender.options.IsPrunable || point.packedHeight > 0 {
+		appender.enableChunks()
 	}
-	store.end, store.staged = point.scanStart, head{history: point.history, committedHeight: point.height}
-	if err := store.applyTruncation(point.height); err != nil || point.checkpoint == nil {
+	appender.end, appender.staged = point.scanStart, head{history: point.history, committedHeight: point.height}
+	if err := appender.applyTruncation(point.height); err != nil || point.checkpoint == nil {
 		return err
 	}
-	if point.checkpoint.Height < store.PrunedHeight() { // It was checked when it arrived, and its tree nodes are pruned.
-		store.staged.checkpoint = point.checkpoint
+	if point.checkpoint.Height < appender.PrunedHeight() { // It was checked when it arrived, and its tree nodes are pruned.
+		appender.staged.checkpoint = point.checkpoint
 		return nil
 	}
-	return markCorrupt(store.applyCheckpoint(*point.checkpoint))
+	return markCorrupt(appender.applyCheckpoint(*point.checkpoint))
 }
 
 // loadDiscardedFrontier returns the frontier of the heights that pruning or packing has removed from the index and the tree.
-func (store *Store) loadDiscardedFrontier(packedHeight proof.Height) (merkle.Frontier, error) {
-	pruned, err := store.loadBase()
+func (appender *appender) loadDiscardedFrontier(packedHeight proof.Height) (merkle.Frontier, error) {
+	pruned, err := appender.loadBase()
 	if err != nil {
 		return merkle.Frontier{}, err
 	}
 	if packedHeight <= pruned.header.Height {
 		return pruned.frontier, nil
 	}
-	store.packedHeight.Store(uint64(packedHeight))
-	files, err := store.openPackedFiles()
+	appender.packedHeight.Store(uint64(packedHeight))
+	files, err := appender.openPackedFiles()
 	if err != nil {
 		return merkle.Frontier{}, err
 	}
@@ -111,17 +111,17 @@ func (store *Store) loadDiscardedFrontier(packedHeight proof.Height) (merkle.Fro
 
 // scanSegments applies records from end onward, advancing end, until one is missing or damaged. It
 // reports whether nonzero bytes follow the last intact record in its segment.
-func (store *Store) scanSegments() (hasTornTail bool, err error) {
+func (appender *appender) scanSegments() (hasTornTail bool, err error) {
 	var unread []byte
-	if store.end != 0 {
-		content, err := store.segments.readSegment(store.end.segment())
+	if appender.end != 0 {
+		content, err := appender.segments.readSegment(appender.end.segment())
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return false, err
 		}
-		if int64(len(content)) < store.end.offset() {
+		if int64(len(content)) < appender.end.offset() {
 			return false, fmt.Errorf("%w: the segment has %d bytes", durable.ErrCorrupt, len(content))
 		}
-		unread = content[store.end.offset():]
+		unread = content[appender.end.offset():]
 	}
 	for {
 		for {
@@ -129,13 +129,13 @@ func (store *Store) scanSegments() (hasTornTail bool, err error) {
 			if err != nil {
 				break
 			}
-			if err := store.applyRecord(payload); err != nil {
+			if err := appender.applyRecord(payload); err != nil {
 				return false, err
 			}
-			store.end += location(len(unread) - len(remainder))
+			appender.end += location(len(unread) - len(remainder))
 			unread = remainder
 		}
-		records, found, err := store.advanceToNextSegment()
+		records, found, err := appender.advanceToNextSegment()
 		if err != nil || !found {
 			return len(bytes.TrimLeft(unread, "\x00")) > 0, err
 		}
@@ -144,66 +144,66 @@ func (store *Store) scanSegments() (hasTornTail bool, err error) {
 }
 
 // advanceToNextSegment moves end to the first record of the segment that links to it, if there is one.
-func (store *Store) advanceToNextSegment() (records []byte, found bool, err error) {
-	number := store.end.segment() + 1
+func (appender *appender) advanceToNextSegment() (records []byte, found bool, err error) {
+	number := appender.end.segment() + 1
 	var link []byte
-	content, err := store.segments.readSegment(number)
+	content, err := appender.segments.readSegment(number)
 	if err == nil {
 		link, records, err = segmentFormat.DecodeRecord(content)
 	}
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, durable.ErrCorrupt) {
 		return nil, false, nil
 	}
-	if err != nil || !bytes.Equal(link, encodeSegmentLink(store.end, &store.staged.header)) {
+	if err != nil || !bytes.Equal(link, encodeSegmentLink(appender.end, &appender.staged.header)) {
 		return nil, false, err
 	}
-	if err := store.rewriteUnsyncedBytes(); err != nil {
+	if err := appender.rewriteUnsyncedBytes(); err != nil {
 		return nil, false, err
 	}
-	store.end = newLocation(number, len(content)-len(records))
+	appender.end = newLocation(number, len(content)-len(records))
 	return records, true, nil
 }
 
 // rewriteUnsyncedBytes makes the scanned part of the segment at end durable. An archived segment already is.
-func (store *Store) rewriteUnsyncedBytes() error {
-	start := max(store.syncedEnd, newLocation(store.end.segment(), 0))
-	path := store.getPath(formatSegmentName(store.end.segment()))
-	if _, err := store.options.FS.Stat(path); start >= store.end || errors.Is(err, fs.ErrNotExist) {
+func (appender *appender) rewriteUnsyncedBytes() error {
+	start := max(appender.syncedEnd, newLocation(appender.end.segment(), 0))
+	path := appender.getPath(formatSegmentName(appender.end.segment()))
+	if _, err := appender.options.FS.Stat(path); start >= appender.end || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	file, err := store.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := appender.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(durable.RewriteRange(file, start.offset(), store.end.offset()), file.Close())
+	return errors.Join(durable.RewriteRange(file, start.offset(), appender.end.offset()), file.Close())
 }
 
-func (store *Store) applyRecord(payload []byte) (err error) {
+func (appender *appender) applyRecord(payload []byte) (err error) {
 	reader := canon.NewReader(payload)
 	switch kind := recordKind(reader.ReadUint8()); kind {
 	case recordBatch:
-		err = store.applyEncodedBatch(reader.ReadRaw(reader.Remaining()))
+		err = appender.applyEncodedBatch(reader.ReadRaw(reader.Remaining()))
 	case recordCheckpoint:
 		if checkpoint := proof.ReadCheckpoint(&reader); reader.Finish() == nil {
-			err = store.applyCheckpoint(checkpoint)
+			err = appender.applyCheckpoint(checkpoint)
 		}
 	case recordTruncation:
 		if height := proof.Height(reader.ReadUint64()); reader.Finish() == nil {
-			err = store.applyTruncation(height)
+			err = appender.applyTruncation(height)
 		}
 	case recordRepair:
 		// A repair takes effect through the index, at the sync point that follows it.
 	default:
 		reader.Failf("unknown record kind=%d", kind)
 	}
-	if store.Err() != nil {
-		return store.Err()
+	if appender.Err() != nil {
+		return appender.Err()
 	}
 	return markCorrupt(errors.Join(err, reader.Err()))
 }
 
 // applyEncodedBatch hashes no transactions, except in the rare batch that carries a ConfigChange.
-func (store *Store) applyEncodedBatch(encoded []byte) error {
+func (appender *appender) applyEncodedBatch(encoded []byte) error {
 	header, err := proof.DecodeHeader(encoded)
 	if err != nil {
 		return err
@@ -216,20 +216,20 @@ func (store *Store) applyEncodedBatch(encoded []byte) error {
 		}
 		change = batch.ConfigChange
 	}
-	return store.applyBatch(&header, change, store.end, len(encoded))
+	return appender.applyBatch(&header, change, appender.end, len(encoded))
 }
 
 // activateSegment opens the segment for the next write. A torn tail is never overwritten, because
 // an intact record beyond the tear could then become readable again.
-func (store *Store) activateSegment(hasTornTail bool) (err error) {
+func (appender *appender) activateSegment(hasTornTail bool) (err error) {
 	// The scan of a restored, older directory can end in the archive.
-	path := store.getPath(formatSegmentName(store.end.segment()))
-	if _, err := store.options.FS.Stat(path); hasTornTail || errors.Is(err, fs.ErrNotExist) {
-		return store.startSegment()
+	path := appender.getPath(formatSegmentName(appender.end.segment()))
+	if _, err := appender.options.FS.Stat(path); hasTornTail || errors.Is(err, fs.ErrNotExist) {
+		return appender.startSegment()
 	}
-	if err := store.segments.removeLocalSegment(store.end.segment() + 1); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := appender.segments.removeLocalSegment(appender.end.segment() + 1); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	store.activeSegment, err = store.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	appender.activeSegment, err = appender.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	return err
 }

@@ -21,63 +21,63 @@ const (
 )
 
 // readOrFetch also falls back on fetch if pruning has overlapped readLocal.
-func readOrFetch[Value any](store *Store, height proof.Height, readLocal, fetch func(proof.Height) (Value, error)) (Value, error) {
-	if height > store.PrunedHeight() {
-		if value, err := readLocal(height); height > store.PrunedHeight() {
+func readOrFetch[Value any](ledger *batchReader, height proof.Height, readLocal, fetch func(proof.Height) (Value, error)) (Value, error) {
+	if height > ledger.PrunedHeight() {
+		if value, err := readLocal(height); height > ledger.PrunedHeight() {
 			return value, err
 		}
 	}
 	return fetch(height)
 }
 
-func (store *Store) newRequest(kind byte, first, second uint64) []byte {
-	pruned := store.base.Load()
+func (ledger *batchReader) newRequest(kind byte, first, second uint64) []byte {
+	pruned := ledger.base.Load()
 	return readthrough.Header{Height: pruned.header.Height, Root: pruned.frontier.Root(), Kind: kind}.NewRequest(first, second)
 }
 
-func (store *Store) fetchEncoding(kind byte, height proof.Height) ([]byte, error) {
+func (ledger *batchReader) fetchEncoding(kind byte, height proof.Height) ([]byte, error) {
 	id := readthrough.RecordID{Log: uint64(kind), Index: uint64(height)}
-	return store.remoteRecords.Fetch(store.options.History, id, id.Index, func(first, maxCount uint64) []byte { return store.newRequest(kind, first, maxCount) })
+	return ledger.remoteRecords.Fetch(ledger.options.History, id, id.Index, func(first, maxCount uint64) []byte { return ledger.newRequest(kind, first, maxCount) })
 }
 
-func (store *Store) fetchEncodedBatch(height proof.Height) ([]byte, error) {
-	return store.fetchEncoding(requestBatches, height)
+func (ledger *batchReader) fetchEncodedBatch(height proof.Height) ([]byte, error) {
+	return ledger.fetchEncoding(requestBatches, height)
 }
 
-func (store *Store) fetchBatch(height proof.Height) (*proof.Batch, error) {
-	encoded, err := store.fetchEncodedBatch(height)
+func (ledger *batchReader) fetchBatch(height proof.Height) (*proof.Batch, error) {
+	encoded, err := ledger.fetchEncodedBatch(height)
 	if err != nil {
 		return nil, err
 	}
 	return proof.DecodeBatch(encoded)
 }
 
-func (store *Store) fetchHeader(height proof.Height) (proof.Header, error) {
-	if last := &store.base.Load().header; last.Height == height {
+func (ledger *batchReader) fetchHeader(height proof.Height) (proof.Header, error) {
+	if last := &ledger.base.Load().header; last.Height == height {
 		return *last, nil
 	}
-	encoded, err := store.fetchEncoding(requestHeaders, height)
+	encoded, err := ledger.fetchEncoding(requestHeaders, height)
 	if err != nil {
 		return proof.Header{}, err
 	}
 	return proof.DecodeHeader(encoded)
 }
 
-func (store *Store) fetchNode(level uint8, index uint64) (hash proof.Hash, err error) {
-	err = store.options.History.Call(store.newRequest(requestNode, uint64(level), index), func(reply *canon.Reader) { hash = proof.ReadHash(reply) })
+func (ledger *batchReader) fetchNode(level uint8, index uint64) (hash proof.Hash, err error) {
+	err = ledger.options.History.Call(ledger.newRequest(requestNode, uint64(level), index), func(reply *canon.Reader) { hash = proof.ReadHash(reply) })
 	return hash, err
 }
 
-func (store *Store) fetchLastHeight(limit indexEntry) (height proof.Height, err error) {
-	request := store.newRequest(requestLastHeight, uint64(limit.nextPosition), uint64(limit.timestamp))
-	err = store.options.History.Call(request, func(reply *canon.Reader) { height = proof.Height(reply.ReadUvarint()) })
+func (ledger *batchReader) fetchLastHeight(limit indexEntry) (height proof.Height, err error) {
+	request := ledger.newRequest(requestLastHeight, uint64(limit.nextPosition), uint64(limit.timestamp))
+	err = ledger.options.History.Call(request, func(reply *canon.Reader) { height = proof.Height(reply.ReadUvarint()) })
 	return height, err
 }
 
 // ServeHistory answers a request that a pruned store passed to its Options.History.
-func (store *Store) ServeHistory(encodedRequest []byte) (reply []byte, _ error) {
+func (ledger *batchReader) ServeHistory(encodedRequest []byte) (reply []byte, _ error) {
 	request := canon.NewReader(encodedRequest)
-	header, err := readthrough.ReadHeader(&request, store.RootAt)
+	header, err := readthrough.ReadHeader(&request, ledger.RootAt)
 	first, second := request.ReadUvarint(), request.ReadUvarint()
 	if err == nil {
 		err = request.Finish()
@@ -87,18 +87,18 @@ func (store *Store) ServeHistory(encodedRequest []byte) (reply []byte, _ error) 
 	}
 	switch header.Kind {
 	case requestBatches, requestHeaders:
-		return store.serveEncodings(header, proof.Height(first), second)
+		return ledger.serveEncodings(header, proof.Height(first), second)
 	case requestNode:
-		hash, err := store.tree.ReadNode(uint8(first), second)
+		hash, err := ledger.tree.ReadNode(uint8(first), second)
 		return hash[:], err
 	case requestLastHeight:
-		height, err := store.findLastHeight(header.Height, indexEntry{nextPosition: proof.Position(first), timestamp: proof.Timestamp(second)})
+		height, err := ledger.findLastHeight(header.Height, indexEntry{nextPosition: proof.Position(first), timestamp: proof.Timestamp(second)})
 		return canon.AppendUvarint(nil, height), err
 	}
 	return nil, fmt.Errorf("unknown history request kind=%d", header.Kind)
 }
 
-func (store *Store) serveEncodings(request readthrough.Header, first proof.Height, maxCount uint64) (reply []byte, err error) {
+func (ledger *batchReader) serveEncodings(request readthrough.Header, first proof.Height, maxCount uint64) (reply []byte, err error) {
 	// Each header is a separate read.
 	const maxHeaderCount = 256
 	if request.Kind == requestHeaders {
@@ -108,10 +108,10 @@ func (store *Store) serveEncodings(request readthrough.Header, first proof.Heigh
 		var encoded []byte
 		if request.Kind == requestHeaders {
 			var header proof.Header
-			header, err = store.ReadHeader(height)
+			header, err = ledger.ReadHeader(height)
 			encoded = header.Append(nil)
 		} else {
-			encoded, err = store.ReadEncodedBatch(height)
+			encoded, err = ledger.ReadEncodedBatch(height)
 		}
 		reply = canon.AppendBytes(reply, encoded)
 	}

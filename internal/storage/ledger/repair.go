@@ -10,34 +10,34 @@ import (
 )
 
 // DamageReports delivers heights at which a read found damage. Reports are dropped while one is pending.
-func (store *Store) DamageReports() <-chan proof.Height { return store.damageReports }
+func (ledger *batchReader) DamageReports() <-chan proof.Height { return ledger.damageReports }
 
 // VerifyBatch rehashes the stored batch at height, bypassing the cache, and checks it, its index
 // entry and its path in the tree against checkpoint. It returns the batch's encoded size. Damage is
 // reported as durable.ErrCorrupt, and the stored batch is then withheld until RepairBatch or a successful
 // VerifyBatch, because a missing archive object can return. A pruned batch has size 0.
-func (store *Store) VerifyBatch(height proof.Height, checkpoint *proof.Checkpoint) (encodedSize int, err error) {
-	encodedSize, err = readOrFetch(store, height,
-		func(height proof.Height) (int, error) { return store.verifyLocalBatch(height, checkpoint) },
+func (ledger *batchReader) VerifyBatch(height proof.Height, checkpoint *proof.Checkpoint) (encodedSize int, err error) {
+	encodedSize, err = readOrFetch(ledger, height,
+		func(height proof.Height) (int, error) { return ledger.verifyLocalBatch(height, checkpoint) },
 		func(proof.Height) (int, error) { return 0, nil })
 	if errors.Is(err, durable.ErrCorrupt) {
-		store.damagedHeight.Store(uint64(height))
+		ledger.damagedHeight.Store(uint64(height))
 	} else if err == nil {
-		store.damagedHeight.CompareAndSwap(uint64(height), 0)
+		ledger.damagedHeight.CompareAndSwap(uint64(height), 0)
 	}
 	return encodedSize, err
 }
 
-func (store *Store) verifyLocalBatch(height proof.Height, checkpoint *proof.Checkpoint) (encodedSize int, err error) {
-	hashes, err := store.ProveBatch(height, checkpoint.Height)
+func (ledger *batchReader) verifyLocalBatch(height proof.Height, checkpoint *proof.Checkpoint) (encodedSize int, err error) {
+	hashes, err := ledger.ProveBatch(height, checkpoint.Height)
 	if err != nil {
 		return 0, err
 	}
-	batch, err := store.readLocalBatch(height)
+	batch, err := ledger.readLocalBatch(height)
 	if err != nil {
 		return 0, err
 	}
-	entry, err := store.readIndexEntry(height)
+	entry, err := ledger.readIndexEntry(height)
 	if err != nil {
 		return 0, err
 	}
@@ -47,16 +47,16 @@ func (store *Store) verifyLocalBatch(height proof.Height, checkpoint *proof.Chec
 	} else {
 		err = VerifyBatchProof(height, batch, checkpoint.LogHead, hashes)
 	}
-	return len(batch.Encoded), store.describeReadError(height, markCorrupt(err))
+	return len(batch.Encoded), ledger.describeReadError(height, markCorrupt(err))
 }
 
 // ProveBatch returns the hashes that RepairBatch needs: the roots of the complete subtrees on both
 // sides of height in the tree at treeHeight.
-func (store *Store) ProveBatch(height, treeHeight proof.Height) ([]proof.Hash, error) {
-	if err := errors.Join(checkHeight(height, treeHeight), store.checkTreeHeight(treeHeight)); err != nil {
+func (ledger *batchReader) ProveBatch(height, treeHeight proof.Height) ([]proof.Hash, error) {
+	if err := errors.Join(checkHeight(height, treeHeight), ledger.checkTreeHeight(treeHeight)); err != nil {
 		return nil, err
 	}
-	return merkle.ProveRange(store.tree, uint64(height-1), uint64(height), uint64(treeHeight))
+	return merkle.ProveRange(ledger.tree, uint64(height-1), uint64(height), uint64(treeHeight))
 }
 
 // VerifyBatchProof checks with a result of ProveBatch that batch is at height in the log of head.

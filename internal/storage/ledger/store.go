@@ -11,14 +11,10 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/vinterhall/vinterdb/internal/base/durable"
-	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
-	"github.com/vinterhall/vinterdb/internal/storage/hashtree"
 	"github.com/vinterhall/vinterdb/internal/storage/readthrough"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -61,87 +57,35 @@ type Options struct {
 	History readthrough.Source
 }
 
-// head is the state at the end of the ledger.
-type head struct {
-	header     proof.Header
-	history    *proof.MembershipHistory
-	checkpoint *proof.Checkpoint
-	// upcoming is a checkpoint that extends the ledger, during a catch-up. It is not stored.
-	upcoming *proof.Checkpoint
-	// committedHeight is the highest height known to be under some checkpoint.
-	committedHeight proof.Height
-}
-
 // Store is a node's copy of the ledger. It is safe for concurrent use, except that a read above the
 // checkpoint must not overlap TruncateAfter. Returned values are shared and must not be modified.
 //
 // The first failed write or sync fails the store for good, because the file's content is then unknown.
+//
+// Its own methods prune, seal, pack and repair. They use those of the appender, which use those of the batchReader.
 type Store struct {
-	options   Options
-	segments  *segmentReader
-	index     *durable.Array
-	tree      *hashtree.Tree
-	syncMark  vfs.File
-	cache     batchCache
-	witnesses recentWitnesses
-
-	base atomic.Pointer[base]
-	// needsNewReader selects prunableSyncPointFormat.
-	needsNewReader atomic.Bool
-	remoteRecords  readthrough.RecordCache
-	substitutes    substitutes
-
-	// packed is nil before the first use. packedHeight is a multiple of groupLength.
-	packed       atomic.Pointer[packedFiles]
-	packedHeight atomic.Uint64
-	// adoptedHeight is constant once the store is open.
-	adoptedHeight proof.Height
-
-	published     atomic.Pointer[head]
-	syncedHeight  atomic.Uint64
-	deferredStart atomic.Uint64 // the location of the first published record that is not written, or 0
-	damagedHeight atomic.Uint64 // the height that last failed VerifyBatch, until it is repaired or passes
-	damageReports chan proof.Height
-	changes       notify.Signal
-
-	// lifetime ends with the first I/O error, or with ErrClosed.
-	lifetime          context.Context
-	endLifetime       context.CancelCauseFunc
-	syncPointRequests chan struct{}
-	background        sync.WaitGroup
-
-	// Lock order: packMutex, syncPointMutex, syncMutex, writeMutex.
-	packMutex      sync.Mutex
-	syncPointMutex sync.Mutex
-	isClosed       bool
-
-	syncMutex sync.Mutex
-	syncedEnd location
-
-	writeMutex       sync.Mutex
-	staged           head
-	buffer           []byte   // staged records, which follow end
-	end              location // of the written records
-	zeroFilledEnd    location // of the zeros that follow end, if it is greater
-	isLastBatchSmall bool
-	isFlushScheduled bool
-	activeSegment    vfs.File
-	unsyncedSegments []vfs.File // ended since the last Sync
-	// syncableHeight is the height that the Sync in progress makes durable.
-	syncableHeight proof.Height
+	appender
+	background sync.WaitGroup
+	// packMutex precedes the appender's mutexes in the lock order.
+	packMutex sync.Mutex
+	// isClosed is guarded by syncPointMutex.
+	isClosed bool
 }
 
 // Open opens or creates a store. It discards a torn tail, and reports damage to synced data as
 // durable.ErrCorrupt. Everything that it recovers is durable on return.
 func Open(options Options) (*Store, error) {
 	options.SegmentBytes = min(cmp.Or(options.SegmentBytes, defaultSegmentBytes), maxSegmentBytes)
-	store := &Store{
-		options:           options,
-		segments:          newSegmentReader(options),
-		cache:             batchCache{maxBytes: cmp.Or(options.CacheBytes, defaultCacheBytes)},
-		damageReports:     make(chan proof.Height, 1),
+	store := &Store{appender: appender{
+		batchReader: batchReader{
+			options:       options,
+			segments:      newSegmentReader(options),
+			cache:         batchCache{maxBytes: cmp.Or(options.CacheBytes, defaultCacheBytes)},
+			damageReports: make(chan proof.Height, 1),
+		},
 		syncPointRequests: make(chan struct{}, 1),
-	}
+	}}
+	store.writeDeferred = func() error { return store.writeRecords(store.flushBuffer) }
 	store.lifetime, store.endLifetime = context.WithCancelCause(context.Background())
 	if err := store.recoverFiles(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open ledger %s: %w", options.Directory, err), store.closeFiles())
@@ -186,77 +130,4 @@ func (store *Store) closeFiles() error {
 		err = errors.Join(err, store.tree.Close())
 	}
 	return err
-}
-
-// Err returns the error that failed the store, ErrClosed after Close, and otherwise nil.
-func (store *Store) Err() error { return context.Cause(store.lifetime) }
-
-// Failed returns a channel that is closed once Err is not nil.
-func (store *Store) Failed() <-chan struct{} { return store.lifetime.Done() }
-
-// recordFailure fails the store if err is not nil, and then returns Err.
-func (store *Store) recordFailure(err error) error {
-	if err == nil {
-		return nil
-	}
-	store.endLifetime(fmt.Errorf("ledger %s failed: %w", store.options.Directory, err))
-	return store.Err()
-}
-
-// Height returns the height of the last batch, or 0.
-func (store *Store) Height() proof.Height { return store.published.Load().header.Height }
-
-// SyncedHeight returns the height up to which the batches are durable.
-func (store *Store) SyncedHeight() proof.Height { return proof.Height(store.syncedHeight.Load()) }
-
-// LastHeader returns the header at Height, or the zero Header.
-func (store *Store) LastHeader() proof.Header { return store.published.Load().header }
-
-// Checkpoint returns the newest checkpoint, whose height is at most Height, or nil.
-func (store *Store) Checkpoint() *proof.Checkpoint { return store.published.Load().checkpoint }
-
-// NewestCheckpoint is Checkpoint, except during a catch-up, when it returns the one being approached.
-func (store *Store) NewestCheckpoint() *proof.Checkpoint {
-	head := store.published.Load()
-	return cmp.Or(head.upcoming, head.checkpoint)
-}
-
-// CommittedHeight returns the highest height known to be under some checkpoint. Unlike CheckpointHeight, it survives Rewind.
-func (store *Store) CommittedHeight() proof.Height { return store.published.Load().committedHeight }
-
-// CheckpointHeight returns the height of Checkpoint, or 0.
-func (store *Store) CheckpointHeight() proof.Height {
-	if checkpoint := store.Checkpoint(); checkpoint != nil {
-		return checkpoint.Height
-	}
-	return 0
-}
-
-// Membership returns the history with the changes of all batches, checkpointed or not.
-func (store *Store) Membership() *proof.MembershipHistory { return store.published.Load().history }
-
-// Changed returns a channel that is closed at the next change of Height or Checkpoint. Call it
-// before reading them.
-func (store *Store) Changed() <-chan struct{} { return store.changes.Changed() }
-
-// WaitForHeight returns once Height is at least height, ctx ends or the store fails.
-func (store *Store) WaitForHeight(ctx context.Context, height proof.Height) error {
-	for store.Height() < height {
-		changed := store.Changed()
-		if store.Height() >= height {
-			break
-		}
-		select {
-		case <-changed:
-		case <-store.Failed():
-			return store.Err()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
-func (store *Store) getPath(name string) string {
-	return store.options.FS.PathJoin(store.options.Directory, name)
 }

@@ -26,17 +26,17 @@ func (err *UnavailableError) Unwrap() error { return err.Cause }
 type substitutes struct{ records, prefixes recent.Cache[proof.Height] }
 
 // AddSubstitute lets the next reads of a sealed batch succeed without the archive. The caller must have verified batch.
-func (store *Store) AddSubstitute(batch *proof.Batch) {
+func (ledger *batchReader) AddSubstitute(batch *proof.Batch) {
 	record := durable.AppendRecord(nil, []byte{byte(recordBatch)}, batch.Encoded)
-	store.substitutes.records.Put(batch.Header.Height, record)
-	store.substitutes.prefixes.Put(batch.Header.Height, bytes.Clone(record[:min(len(record), recordOverhead+proof.MaxHeaderBytes)]))
+	ledger.substitutes.records.Put(batch.Header.Height, record)
+	ledger.substitutes.prefixes.Put(batch.Header.Height, bytes.Clone(record[:min(len(record), recordOverhead+proof.MaxHeaderBytes)]))
 }
 
 // getSubstitute returns the first length bytes of a record, or else an *UnavailableError with cause.
-func (store *Store) getSubstitute(height proof.Height, length int, cause error) ([]byte, error) {
-	record, _ := store.substitutes.prefixes.Get(height)
+func (ledger *batchReader) getSubstitute(height proof.Height, length int, cause error) ([]byte, error) {
+	record, _ := ledger.substitutes.prefixes.Get(height)
 	if len(record) < length {
-		record, _ = store.substitutes.records.Get(height)
+		record, _ = ledger.substitutes.records.Get(height)
 	}
 	if len(record) < length {
 		return nil, &UnavailableError{height, cause}

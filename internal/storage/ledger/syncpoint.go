@@ -64,15 +64,15 @@ func decodeSyncPoint(encoded []byte, genesisHistory *proof.MembershipHistory) (s
 }
 
 // readSyncPoint returns the start of the ledger if there is no sync point.
-func (store *Store) readSyncPoint() (syncPoint, error) {
-	history, err := proof.NewMembershipHistory(store.options.Genesis)
+func (appender *appender) readSyncPoint() (syncPoint, error) {
+	history, err := proof.NewMembershipHistory(appender.options.Genesis)
 	if err != nil {
 		return syncPoint{}, err
 	}
-	encoded, err := syncPointFormat.ReadFile(store.options.FS, store.getPath(syncPointFileName))
+	encoded, err := syncPointFormat.ReadFile(appender.options.FS, appender.getPath(syncPointFileName))
 	if errors.Is(err, durable.ErrUnsupportedVersion) {
-		store.needsNewReader.Store(true)
-		encoded, err = prunableSyncPointFormat.ReadFile(store.options.FS, store.getPath(syncPointFileName))
+		appender.needsNewReader.Store(true)
+		encoded, err = prunableSyncPointFormat.ReadFile(appender.options.FS, appender.getPath(syncPointFileName))
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return syncPoint{history: history}, nil
@@ -83,66 +83,66 @@ func (store *Store) readSyncPoint() (syncPoint, error) {
 	return decodeSyncPoint(encoded, history)
 }
 
-func (store *Store) serveSyncPointRequests() {
+func (appender *appender) serveSyncPointRequests() {
 	for {
 		select {
-		case <-store.lifetime.Done():
+		case <-appender.lifetime.Done():
 			return
-		case <-store.syncPointRequests:
-			_ = store.writeSyncPoint() // An error fails the store.
+		case <-appender.syncPointRequests:
+			_ = appender.writeSyncPoint() // An error fails the store.
 		}
 	}
 }
 
-func (store *Store) writeSyncPoint() error {
-	store.syncPointMutex.Lock()
-	defer store.syncPointMutex.Unlock()
-	if err := store.Err(); err != nil {
+func (appender *appender) writeSyncPoint() error {
+	appender.syncPointMutex.Lock()
+	defer appender.syncPointMutex.Unlock()
+	if err := appender.Err(); err != nil {
 		return err
 	}
-	point, err := store.captureSyncPoint()
+	point, err := appender.captureSyncPoint()
 	if err == nil {
-		err = errors.Join(store.Sync(), store.index.Sync(), store.tree.Sync())
+		err = errors.Join(appender.Sync(), appender.index.Sync(), appender.tree.Sync())
 	}
-	if files := store.packed.Load(); files != nil && err == nil {
+	if files := appender.packed.Load(); files != nil && err == nil {
 		err = errors.Join(files.index.sync(), files.tree.Sync())
 	}
 	format := syncPointFormat
-	if store.options.IsPrunable || store.needsNewReader.Load() {
+	if appender.options.IsPrunable || appender.needsNewReader.Load() {
 		format = prunableSyncPointFormat
 	}
 	if err == nil {
-		err = format.WriteFile(store.options.FS, store.getPath(syncPointFileName), point.encode())
+		err = format.WriteFile(appender.options.FS, appender.getPath(syncPointFileName), point.encode())
 	}
-	return store.recordFailure(err)
+	return appender.recordFailure(err)
 }
 
-func (store *Store) captureSyncPoint() (syncPoint, error) {
-	store.writeMutex.Lock()
-	defer store.writeMutex.Unlock()
-	if err := store.flushBuffer(); err != nil {
+func (appender *appender) captureSyncPoint() (syncPoint, error) {
+	appender.writeMutex.Lock()
+	defer appender.writeMutex.Unlock()
+	if err := appender.flushBuffer(); err != nil {
 		return syncPoint{}, err
 	}
-	point := syncPoint{store.staged.committedHeight, store.end, store.staged.history, store.staged.checkpoint, store.PackedHeight()}
-	if point.height == store.staged.header.Height {
+	point := syncPoint{appender.staged.committedHeight, appender.end, appender.staged.history, appender.staged.checkpoint, appender.PackedHeight()}
+	if point.height == appender.staged.header.Height {
 		return point, nil
 	}
-	entry, err := store.readIndexEntry(point.height + 1)
+	entry, err := appender.readIndexEntry(point.height + 1)
 	point.scanStart = entry.start
 	return point, err
 }
 
 // writeSyncMark records that the records before end are durable. The mark is not synced itself: it
 // is a lower bound, by which recovery tells damage from a torn tail without a second fdatasync.
-func (store *Store) writeSyncMark(end location) error {
-	_, err := store.syncMark.WriteAt(durable.AppendChecksum(canon.AppendUint64(nil, end), 0), durable.FileHeaderSize)
+func (appender *appender) writeSyncMark(end location) error {
+	_, err := appender.syncMark.WriteAt(durable.AppendChecksum(canon.AppendUint64(nil, end), 0), durable.FileHeaderSize)
 	return err
 }
 
 // readSyncMark returns 0 if a power loss has taken the mark.
-func (store *Store) readSyncMark() (location, error) {
+func (appender *appender) readSyncMark() (location, error) {
 	entry := make([]byte, 8+durable.ChecksumSize)
-	err := durable.ReadAt(store.syncMark, entry, durable.FileHeaderSize)
+	err := durable.ReadAt(appender.syncMark, entry, durable.FileHeaderSize)
 	if err == nil {
 		_, err = durable.VerifyChecksum(entry)
 	}

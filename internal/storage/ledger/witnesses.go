@@ -62,16 +62,16 @@ func (recent *recentWitnesses) findContents(height proof.Height) []byte {
 }
 
 // HasWitnesses is false if RestoreWitnesses would do nothing for the batch at height.
-func (store *Store) HasWitnesses(height proof.Height) bool {
-	return store.witnesses.findContents(height) != nil
+func (ledger *batchReader) HasWitnesses(height proof.Height) bool {
+	return ledger.witnesses.findContents(height) != nil
 }
 
 // RestoreWitnesses sets the Content of the witnesses that the store has kept. It never changes the cached batch, which has them all.
-func (store *Store) RestoreWitnesses(batch *proof.Batch) {
+func (ledger *batchReader) RestoreWitnesses(batch *proof.Batch) {
 	if batch.AttachedBytes == 0 || len(batch.EncodeWithContents()) > len(batch.Encoded) {
 		return
 	}
-	reader := canon.NewReader(store.witnesses.findContents(batch.Header.Height))
+	reader := canon.NewReader(ledger.witnesses.findContents(batch.Header.Height))
 	for _, attachment := range batch.AllAttachments() {
 		if attachment.Kind != proof.AttachmentWitness || reader.Remaining() == 0 {
 			continue

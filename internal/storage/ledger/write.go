@@ -3,7 +3,11 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/proof"
@@ -23,192 +27,227 @@ const (
 	maxWriteDelay    = 50 * time.Millisecond
 )
 
+// appender writes, syncs and recovers the end of the ledger.
+type appender struct {
+	batchReader
+	syncMark     vfs.File
+	syncedHeight atomic.Uint64
+	// needsNewReader selects prunableSyncPointFormat.
+	needsNewReader    atomic.Bool
+	syncPointRequests chan struct{}
+
+	// Lock order: syncPointMutex, syncMutex, writeMutex.
+	syncPointMutex sync.Mutex
+
+	syncMutex sync.Mutex
+	syncedEnd location
+
+	writeMutex       sync.Mutex
+	staged           head
+	buffer           []byte   // staged records, which follow end
+	end              location // of the written records
+	zeroFilledEnd    location // of the zeros that follow end, if it is greater
+	isLastBatchSmall bool
+	isFlushScheduled bool
+	activeSegment    vfs.File
+	unsyncedSegments []vfs.File // ended since the last Sync
+	// syncableHeight is the height that the Sync in progress makes durable.
+	syncableHeight proof.Height
+}
+
+// SyncedHeight returns the height up to which the batches are durable.
+func (appender *appender) SyncedHeight() proof.Height {
+	return proof.Height(appender.syncedHeight.Load())
+}
+
 // Append adds the batch at Height+1, which the store retains, without syncing it. A batch that does
 // not follow the last header, or whose ConfigChange is invalid, is refused and changes nothing.
-func (store *Store) Append(batch *proof.Batch) error {
-	return store.writeRecords(func() error { return store.stageBatch(batch) })
+func (appender *appender) Append(batch *proof.Batch) error {
+	return appender.writeRecords(func() error { return appender.stageBatch(batch) })
 }
 
 // SetCheckpoint stores a checkpoint at or below Height without syncing it, and ignores one that is
 // not newer than the current one. It checks the root. The caller has verified the signatures.
-func (store *Store) SetCheckpoint(checkpoint *proof.Checkpoint) error {
-	return store.writeRecords(func() error { return store.stageCheckpoint(checkpoint) })
+func (appender *appender) SetCheckpoint(checkpoint *proof.Checkpoint) error {
+	return appender.writeRecords(func() error { return appender.stageCheckpoint(checkpoint) })
 }
 
 // AppendCommitted appends batches that the caller knows to be under some checkpoint, and then sets
 // checkpoint unless it is nil. One above the last batch only becomes NewestCheckpoint. The batches
 // before a refused one remain appended.
-func (store *Store) AppendCommitted(batches []*proof.Batch, checkpoint *proof.Checkpoint) error {
-	return store.writeRecords(func() error {
+func (appender *appender) AppendCommitted(batches []*proof.Batch, checkpoint *proof.Checkpoint) error {
+	return appender.writeRecords(func() error {
 		for _, batch := range batches {
-			if len(store.buffer) >= writeBufferBytes {
-				if err := store.flushBuffer(); err != nil {
+			if len(appender.buffer) >= writeBufferBytes {
+				if err := appender.flushBuffer(); err != nil {
 					return err
 				}
 			}
-			if err := store.stageBatch(batch); err != nil {
+			if err := appender.stageBatch(batch); err != nil {
 				return err
 			}
-			store.staged.committedHeight = batch.Header.Height
+			appender.staged.committedHeight = batch.Header.Height
 		}
-		if checkpoint == nil || checkpoint.Height > store.staged.header.Height {
-			store.staged.upcoming = checkpoint
+		if checkpoint == nil || checkpoint.Height > appender.staged.header.Height {
+			appender.staged.upcoming = checkpoint
 			return nil
 		}
-		store.staged.upcoming = nil
-		return store.stageCheckpoint(checkpoint)
+		appender.staged.upcoming = nil
+		return appender.stageCheckpoint(checkpoint)
 	})
 }
 
 // TruncateAfter removes the batches above height, none of which may be under a checkpoint. The
 // removal is durable with the next Sync, and always before any batch appended after it.
-func (store *Store) TruncateAfter(height proof.Height) error {
-	return store.writeRecords(func() error {
-		if height < store.staged.committedHeight {
-			return fmt.Errorf("truncate ledger: height=%d is below the committed height %d", height, store.staged.committedHeight)
+func (appender *appender) TruncateAfter(height proof.Height) error {
+	return appender.writeRecords(func() error {
+		if height < appender.staged.committedHeight {
+			return fmt.Errorf("truncate ledger: height=%d is below the committed height %d", height, appender.staged.committedHeight)
 		}
-		return store.stageTruncation(height)
+		return appender.stageTruncation(height)
 	})
 }
 
 // Rewind durably removes the batches above height even though they are committed, which only the
 // recovery from a fork may do. No other write may overlap it.
-func (store *Store) Rewind(height proof.Height) error {
-	if err := store.writeRecords(func() error { return store.stageTruncation(height) }); err != nil {
+func (appender *appender) Rewind(height proof.Height) error {
+	if err := appender.writeRecords(func() error { return appender.stageTruncation(height) }); err != nil {
 		return err
 	}
 	// The previous sync point refers to index entries that the next append overwrites.
-	return store.writeSyncPoint()
+	return appender.writeSyncPoint()
 }
 
 // writeRecords runs stageRecords, writes what it staged and publishes the result to readers.
-func (store *Store) writeRecords(stageRecords func() error) error {
-	store.writeMutex.Lock()
-	defer store.writeMutex.Unlock()
-	if err := store.Err(); err != nil {
+func (appender *appender) writeRecords(stageRecords func() error) error {
+	appender.writeMutex.Lock()
+	defer appender.writeMutex.Unlock()
+	if err := appender.Err(); err != nil {
 		return err
 	}
 	stageErr := stageRecords()
-	if store.Err() != nil {
-		return store.Err()
+	if appender.Err() != nil {
+		return appender.Err()
 	}
-	if store.flushOrDeferBuffer() != nil {
-		return store.Err()
+	if appender.flushOrDeferBuffer() != nil {
+		return appender.Err()
 	}
-	if store.staged != *store.published.Load() {
-		store.published.Store(new(store.staged))
-		store.changes.Broadcast()
+	if appender.staged != *appender.published.Load() {
+		appender.published.Store(new(appender.staged))
+		appender.changes.Broadcast()
 	}
 	return stageErr
 }
 
-func (store *Store) flushOrDeferBuffer() error {
-	if !store.options.DefersSmallWrites || len(store.buffer) == 0 || len(store.buffer) > maxDeferredBytes {
-		return store.flushBuffer()
+func (appender *appender) flushOrDeferBuffer() error {
+	if !appender.options.DefersSmallWrites || len(appender.buffer) == 0 || len(appender.buffer) > maxDeferredBytes {
+		return appender.flushBuffer()
 	}
-	store.deferredStart.Store(uint64(store.end))
-	if !store.isFlushScheduled {
-		store.isFlushScheduled = true
+	appender.deferredStart.Store(uint64(appender.end))
+	if !appender.isFlushScheduled {
+		appender.isFlushScheduled = true
 		time.AfterFunc(maxWriteDelay, func() {
-			_ = store.writeRecords(func() error { // An error fails the store.
-				store.isFlushScheduled = false
-				return store.flushBuffer()
+			_ = appender.writeRecords(func() error { // An error fails the store.
+				appender.isFlushScheduled = false
+				return appender.flushBuffer()
 			})
 		})
 	}
 	return nil
 }
 
-func (store *Store) stageRecord(kind recordKind, content []byte) {
-	store.buffer = durable.AppendRecord(store.buffer, []byte{byte(kind)}, content)
+func (appender *appender) stageRecord(kind recordKind, content []byte) {
+	appender.buffer = durable.AppendRecord(appender.buffer, []byte{byte(kind)}, content)
 }
 
-func (store *Store) getStagedEnd() location { return store.end + location(len(store.buffer)) }
+func (appender *appender) getStagedEnd() location {
+	return appender.end + location(len(appender.buffer))
+}
 
-func (store *Store) stageBatch(batch *proof.Batch) error {
-	if err := store.applyBatch(&batch.Header, batch.ConfigChange, store.getStagedEnd(), len(batch.Encoded)); err != nil {
+func (appender *appender) stageBatch(batch *proof.Batch) error {
+	if err := appender.applyBatch(&batch.Header, batch.ConfigChange, appender.getStagedEnd(), len(batch.Encoded)); err != nil {
 		return err
 	}
-	store.stageRecord(recordBatch, batch.Encoded)
-	store.witnesses.addBatch(batch)
-	store.cache.addBatch(batch)
-	store.isLastBatchSmall = len(batch.Encoded) <= maxSmallBatchBytes
+	appender.stageRecord(recordBatch, batch.Encoded)
+	appender.witnesses.addBatch(batch)
+	appender.cache.addBatch(batch)
+	appender.isLastBatchSmall = len(batch.Encoded) <= maxSmallBatchBytes
 	return nil
 }
 
-func (store *Store) stageCheckpoint(checkpoint *proof.Checkpoint) error {
-	previous := store.staged.checkpoint
-	err := store.applyCheckpoint(*checkpoint)
-	if store.staged.checkpoint != previous {
-		store.stageRecord(recordCheckpoint, checkpoint.Append(make([]byte, 0, 512)))
+func (appender *appender) stageCheckpoint(checkpoint *proof.Checkpoint) error {
+	previous := appender.staged.checkpoint
+	err := appender.applyCheckpoint(*checkpoint)
+	if appender.staged.checkpoint != previous {
+		appender.stageRecord(recordCheckpoint, checkpoint.Append(make([]byte, 0, 512)))
 	}
 	return err
 }
 
-func (store *Store) stageTruncation(height proof.Height) error {
-	if height >= store.staged.header.Height {
+func (appender *appender) stageTruncation(height proof.Height) error {
+	if height >= appender.staged.header.Height {
 		return nil
 	}
 	// applyTruncation reads the new last header from its segment.
-	if err := store.flushBuffer(); err != nil {
+	if err := appender.flushBuffer(); err != nil {
 		return err
 	}
-	store.stageRecord(recordTruncation, canon.AppendUint64(nil, height))
-	store.syncableHeight = min(store.syncableHeight, height)
-	store.syncedHeight.Store(uint64(min(store.SyncedHeight(), height)))
-	return store.recordFailure(store.applyTruncation(height))
+	appender.stageRecord(recordTruncation, canon.AppendUint64(nil, height))
+	appender.syncableHeight = min(appender.syncableHeight, height)
+	appender.syncedHeight.Store(uint64(min(appender.SyncedHeight(), height)))
+	return appender.recordFailure(appender.applyTruncation(height))
 }
 
 // The apply methods update the staged head, the index and the tree for one record. Writes and
 // recovery share them.
 
-func (store *Store) applyBatch(header *proof.Header, change *proof.ConfigChange, start location, encodedSize int) error {
-	if err := header.VerifyLink(store.staged.history.Latest(), &store.staged.header); err != nil {
+func (appender *appender) applyBatch(header *proof.Header, change *proof.ConfigChange, start location, encodedSize int) error {
+	if err := header.VerifyLink(appender.staged.history.Latest(), &appender.staged.header); err != nil {
 		return err
 	}
 	if change != nil && change.Action.GetBranchChange() != nil {
-		if expected, actual := change.Action.GetBranchChange().SurvivingRoot, store.tree.Root(); expected != actual {
+		if expected, actual := change.Action.GetBranchChange().SurvivingRoot, appender.tree.Root(); expected != actual {
 			return proof.NewInvalidError("fork recovery at height=%d: expected surviving_root %s, actual %s", header.Height, expected, actual)
 		}
 	}
-	history, err := store.staged.history.Apply(header.Height, change)
+	history, err := appender.staged.history.Apply(header.Height, change)
 	if err != nil {
 		return err
 	}
-	err = errors.Join(store.index.Append(newIndexEntry(header, start, encodedSize).encode()), store.tree.Append(header.Hash()))
-	store.staged.header, store.staged.history = *header, history
-	return store.recordFailure(err)
+	err = errors.Join(appender.index.Append(newIndexEntry(header, start, encodedSize).encode()), appender.tree.Append(header.Hash()))
+	appender.staged.header, appender.staged.history = *header, history
+	return appender.recordFailure(err)
 }
 
-func (store *Store) applyCheckpoint(checkpoint proof.Checkpoint) error {
-	if current := store.staged.checkpoint; current != nil && checkpoint.Height <= current.Height {
+func (appender *appender) applyCheckpoint(checkpoint proof.Checkpoint) error {
+	if current := appender.staged.checkpoint; current != nil && checkpoint.Height <= current.Height {
 		return nil
 	}
-	if err := checkHeight(checkpoint.Height, store.staged.header.Height); err != nil {
+	if err := checkHeight(checkpoint.Height, appender.staged.header.Height); err != nil {
 		return fmt.Errorf("set checkpoint: %w", err)
 	}
-	root, err := merkle.ReadRoot(store.tree, uint64(checkpoint.Height))
+	root, err := merkle.ReadRoot(appender.tree, uint64(checkpoint.Height))
 	if err != nil {
 		return err
 	}
 	if root != checkpoint.Root {
 		return proof.NewInvalidError("checkpoint at height=%d: expected root %s, actual %s", checkpoint.Height, root, checkpoint.Root)
 	}
-	store.staged.checkpoint = &checkpoint
-	store.staged.committedHeight = max(store.staged.committedHeight, checkpoint.Height)
+	appender.staged.checkpoint = &checkpoint
+	appender.staged.committedHeight = max(appender.staged.committedHeight, checkpoint.Height)
 	return nil
 }
 
-func (store *Store) applyTruncation(height proof.Height) (err error) {
-	staged := &store.staged
+func (appender *appender) applyTruncation(height proof.Height) (err error) {
+	staged := &appender.staged
 	staged.header, staged.upcoming = proof.Header{}, nil
 	if height > 0 {
-		staged.header, err = store.readStoredHeader(height)
+		staged.header, err = appender.readStoredHeader(height)
 		if err != nil {
 			return err
 		}
 	}
-	if err := store.unpackAbove(height); err != nil {
+	if err := appender.unpackAbove(height); err != nil {
 		return err
 	}
 	staged.history = staged.history.TruncateAfter(height)
@@ -216,89 +255,89 @@ func (store *Store) applyTruncation(height proof.Height) (err error) {
 	if staged.checkpoint != nil && staged.checkpoint.Height > height {
 		staged.checkpoint = nil
 	}
-	store.cache.truncateAfter(height)
-	return errors.Join(store.index.Truncate(uint64(height)), store.tree.Truncate(uint64(height)))
+	appender.cache.truncateAfter(height)
+	return errors.Join(appender.index.Truncate(uint64(height)), appender.tree.Truncate(uint64(height)))
 }
 
 // flushBuffer writes the staged records, and starts a new segment if the active one is full.
-func (store *Store) flushBuffer() error {
-	if len(store.buffer) == 0 {
+func (appender *appender) flushBuffer() error {
+	if len(appender.buffer) == 0 {
 		return nil
 	}
-	stagedEnd := store.getStagedEnd()
-	if store.options.SyncsEachBatch && store.isLastBatchSmall && stagedEnd > store.zeroFilledEnd {
-		store.buffer = append(store.buffer, make([]byte, max(0, min(zeroFillBytes, store.options.SegmentBytes-stagedEnd.offset())))...)
-		store.zeroFilledEnd = store.getStagedEnd()
+	stagedEnd := appender.getStagedEnd()
+	if appender.options.SyncsEachBatch && appender.isLastBatchSmall && stagedEnd > appender.zeroFilledEnd {
+		appender.buffer = append(appender.buffer, make([]byte, max(0, min(zeroFillBytes, appender.options.SegmentBytes-stagedEnd.offset())))...)
+		appender.zeroFilledEnd = appender.getStagedEnd()
 	}
-	if _, err := store.activeSegment.WriteAt(store.buffer, store.end.offset()); err != nil {
-		return store.recordFailure(fmt.Errorf("write at %s: %w", store.end, err))
+	if _, err := appender.activeSegment.WriteAt(appender.buffer, appender.end.offset()); err != nil {
+		return appender.recordFailure(fmt.Errorf("write at %s: %w", appender.end, err))
 	}
-	store.end, store.buffer = stagedEnd, store.buffer[:0]
-	store.deferredStart.Store(0)
-	if cap(store.buffer) > 4*writeBufferBytes {
-		store.buffer = nil
+	appender.end, appender.buffer = stagedEnd, appender.buffer[:0]
+	appender.deferredStart.Store(0)
+	if cap(appender.buffer) > 4*writeBufferBytes {
+		appender.buffer = nil
 	}
-	if store.end.offset() < store.options.SegmentBytes {
+	if appender.end.offset() < appender.options.SegmentBytes {
 		return nil
 	}
 	select {
-	case store.syncPointRequests <- struct{}{}:
+	case appender.syncPointRequests <- struct{}{}:
 	default:
 	}
-	return store.recordFailure(store.startSegment())
+	return appender.recordFailure(appender.startSegment())
 }
 
 // startSegment creates the segment that follows end. The next Sync makes it durable.
-func (store *Store) startSegment() error {
-	number := store.end.segment() + 1
-	file, headerSize, err := createSegment(store.options, number, encodeSegmentLink(store.end, &store.staged.header))
+func (appender *appender) startSegment() error {
+	number := appender.end.segment() + 1
+	file, headerSize, err := createSegment(appender.options, number, encodeSegmentLink(appender.end, &appender.staged.header))
 	if err != nil {
 		return err
 	}
-	if store.activeSegment != nil {
-		store.unsyncedSegments = append(store.unsyncedSegments, store.activeSegment)
+	if appender.activeSegment != nil {
+		appender.unsyncedSegments = append(appender.unsyncedSegments, appender.activeSegment)
 	}
-	store.activeSegment, store.end = file, newLocation(number, headerSize)
+	appender.activeSegment, appender.end = file, newLocation(number, headerSize)
 	return nil
 }
 
 // Sync makes every write that preceded the call durable, with one fdatasync unless a segment has
 // ended meanwhile. Reads and writes continue while the disk works.
-func (store *Store) Sync() error {
-	store.syncMutex.Lock()
-	defer store.syncMutex.Unlock()
-	store.writeMutex.Lock()
-	flushErr := store.Err()
+func (appender *appender) Sync() error {
+	appender.syncMutex.Lock()
+	defer appender.syncMutex.Unlock()
+	appender.writeMutex.Lock()
+	flushErr := appender.Err()
 	if flushErr == nil {
-		flushErr = store.flushBuffer()
+		flushErr = appender.flushBuffer()
 	}
 	if flushErr != nil {
-		store.writeMutex.Unlock()
-		return store.Err()
+		appender.writeMutex.Unlock()
+		return appender.Err()
 	}
-	end, activeSegment, endedSegments := store.end, store.activeSegment, store.unsyncedSegments
-	store.unsyncedSegments, store.syncableHeight = nil, store.staged.header.Height
-	store.writeMutex.Unlock()
-	if end == store.syncedEnd {
-		return store.Err()
+	end, activeSegment, endedSegments := appender.end, appender.activeSegment, appender.unsyncedSegments
+	appender.unsyncedSegments, appender.syncableHeight = nil, appender.staged.header.Height
+	appender.writeMutex.Unlock()
+	if end == appender.syncedEnd {
+		return appender.Err()
 	}
 
 	var err error
 	for _, segment := range endedSegments {
 		err = errors.Join(err, segment.SyncData(), segment.Close())
 	}
-	if end.segment() != store.syncedEnd.segment() {
-		err = errors.Join(err, durable.SyncDirectory(store.options.FS, store.options.Directory))
+	if end.segment() != appender.syncedEnd.segment() {
+		err = errors.Join(err, durable.SyncDirectory(appender.options.FS, appender.options.Directory))
 	}
 	if err = errors.Join(err, activeSegment.SyncData()); err == nil {
-		err = store.writeSyncMark(end)
+		err = appender.writeSyncMark(end)
 	}
-	if store.recordFailure(err) != nil || store.Err() != nil {
-		return store.Err()
+	if appender.recordFailure(err) != nil || appender.Err() != nil {
+		return appender.Err()
 	}
-	store.syncedEnd = end
-	store.writeMutex.Lock()
-	defer store.writeMutex.Unlock()
-	store.syncedHeight.Store(uint64(store.syncableHeight))
+	appender.syncedEnd = end
+	appender.writeMutex.Lock()
+	defer appender.writeMutex.Unlock()
+	appender.syncedHeight.Store(uint64(appender.syncableHeight))
 	return nil
 }
