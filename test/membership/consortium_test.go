@@ -77,6 +77,9 @@ func foundWithSettings(t *testing.T, parties, logNodes []string, configureNode f
 		configureNode(c, name)
 	}
 	c.startNodes(names...)
+	for _, name := range names { // A replica node commits its party's reader key in the background.
+		c.waitForStatus(name, func(status httpapi.Status) bool { return !status.LacksReaderKey })
+	}
 	c.execute(names[0], "CREATE TABLE events (id BIGINT PRIMARY KEY, note LONGTEXT)")
 	return c
 }

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"regexp"
 	"strconv"
 	"syscall"
@@ -33,14 +34,23 @@ func TestCommitStageMetricAttributesDelaysToTheirStages(t *testing.T) {
 	network := startOneParty(t)
 	db, origin := network.OpenDB(replicaNames[0]), network.GetNode(replicaNames[0])
 	executeStatements(t, db, "CREATE TABLE items (id INT PRIMARY KEY)")
-	before := readStageDurations(t, origin)
-
-	network.Network.SetRoundTrip(replicaNames, []string{"log1"}, roundTrip)
-	require.NoError(t, network.SignalNodes(syscall.SIGSTOP, replicaNames[1:]...))
-	executeStatements(t, db, "INSERT INTO items VALUES (1)")
-
-	after := readStageDurations(t, origin)
-	for stage, expectedMinimum := range map[string]time.Duration{"queue": 0, "order": roundTrip / 2, "deliver": roundTrip / 4, "replay": 0, "siblings": sibling.MaxCommitDelay / 2} {
-		require.Greater(t, after[stage]-before[stage], expectedMinimum, "stage=%s", stage)
+	requireStageMinimums := func(id int, minimums map[string]time.Duration) {
+		before := readStageDurations(t, origin)
+		executeStatements(t, db, fmt.Sprintf("INSERT INTO items VALUES (%d)", id))
+		after := readStageDurations(t, origin)
+		for stage, expectedMinimum := range minimums {
+			require.Greater(t, after[stage]-before[stage], expectedMinimum, "stage=%s", stage)
+		}
 	}
+
+	require.NoError(t, network.SignalNodes(syscall.SIGSTOP, replicaNames[1:]...))
+	requireStageMinimums(-1, map[string]time.Duration{"queue": 0, "replay": 0, "siblings": sibling.MaxCommitDelay / 2})
+
+	// The stage "deliver" is the delay above a connection's minimum. So the origin must be the fetcher, and must have sampled its connection.
+	network.KillNodes(network.ListOtherNames("log1", origin.Name)...)
+	for id := range 20 {
+		executeStatements(t, db, fmt.Sprintf("INSERT INTO items VALUES (%d)", id))
+	}
+	network.Network.SetRoundTrip(replicaNames, []string{"log1"}, roundTrip)
+	requireStageMinimums(-2, map[string]time.Duration{"order": roundTrip / 2, "deliver": roundTrip / 4})
 }

@@ -61,6 +61,9 @@ func startNetwork(t *testing.T, options cluster.Options) *network {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, n.log.Close()) })
 	n.StartNodes(n.listPartyNodes()...)
+	for _, name := range n.replicas { // Each commits its party's reader key in the background.
+		n.WaitForStatus(name, func(status httpapi.Status) bool { return !status.LacksReaderKey })
+	}
 	n.commitStatement("party1-replica1", "CREATE TABLE prices (id BIGINT PRIMARY KEY, note VARCHAR(64))")
 	n.waitForQuorum(n.commitStatement("party1-replica1", "CREATE TABLE shipments (id BIGINT PRIMARY KEY)").Height)
 	return n
