@@ -143,7 +143,8 @@ func TestReplaceLogNodes(t *testing.T) {
 func TestOnlyARecoveryReplacesASingleLogNode(t *testing.T) {
 	t.Parallel()
 	c := foundConsortium(t, []string{"farm"}, []string{"log1"})
-	c.requireRefusedReplacement("log1", "recover-fork")
+	c.requireRefusal("recover-fork", "proposal", "create", "replace-log", "log1", c.initLogNode("refused"),
+		"--config", c.getConfigPath(firstReplica), "--output", filepath.Join(t.TempDir(), "proposal.json"))
 	c.insertEvent(firstReplica, 1)
 }
 
