@@ -37,6 +37,8 @@ type Dispatcher struct {
 	mutex sync.Mutex
 	// sockets is indexed by descriptor.
 	sockets []*Socket
+	// lastGeneration is that of the newest socket. It may wrap around.
+	lastGeneration int32
 	// Whenever ready is not empty, a woken worker, a requested poll or the timer will visit it. So a socket
 	// waits for at most three poll intervals for a handler that blocks.
 	ready readyQueue
@@ -122,11 +124,6 @@ func (dispatcher *Dispatcher) Close() {
 	_, _, _ = unix.Close(dispatcher.epollDescriptor), unix.Close(dispatcher.eventDescriptor), unix.Close(dispatcher.timerDescriptor) // Each may be -1.
 }
 
-// watchDescriptor adds descriptor to the epoll set, edge-triggered.
-func (dispatcher *Dispatcher) watchDescriptor(descriptor int, events uint32) error {
-	return unix.EpollCtl(dispatcher.epollDescriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events | unix.EPOLLET, Fd: int32(descriptor)})
-}
-
 // pollEvents delivers all pending events.
 func (dispatcher *Dispatcher) pollEvents(events []unix.EpollEvent) {
 	if dispatcher.pollInterval.Load() != 0 {
@@ -175,9 +172,9 @@ func (dispatcher *Dispatcher) deliverEvents(events []unix.EpollEvent) {
 	now := time.Now()
 	dispatcher.pollTime = now
 	for _, event := range events {
-		// The event of a closed socket may reach the next one with that descriptor, which costs one read.
+		// The event's socket may have ended since the poll, and another one may have its descriptor.
 		socket := dispatcher.sockets[event.Fd]
-		if socket == nil {
+		if socket == nil || socket.generation != event.Pad {
 			continue
 		}
 		if socket.deliverEvent(event.Events) {
@@ -190,14 +187,24 @@ func (dispatcher *Dispatcher) deliverEvents(events []unix.EpollEvent) {
 	}
 }
 
-// setSocket selects the socket that receives the events of descriptor. socket may be nil.
-func (dispatcher *Dispatcher) setSocket(descriptor int, socket *Socket) {
+// watchSocket adds socket to the epoll set, edge-triggered. Call forgetSocket before closing the descriptor, also after an error.
+func (dispatcher *Dispatcher) watchSocket(socket *Socket) error {
 	dispatcher.mutex.Lock()
-	defer dispatcher.mutex.Unlock()
-	for len(dispatcher.sockets) <= descriptor {
+	for len(dispatcher.sockets) <= socket.descriptor {
 		dispatcher.sockets = append(dispatcher.sockets, nil)
 	}
-	dispatcher.sockets[descriptor] = socket
+	dispatcher.lastGeneration++
+	dispatcher.sockets[socket.descriptor], socket.generation = socket, dispatcher.lastGeneration
+	dispatcher.mutex.Unlock()
+	// Fd and Pad are the two halves of the event's user data.
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(socket.descriptor), Pad: socket.generation}
+	return unix.EpollCtl(dispatcher.epollDescriptor, unix.EPOLL_CTL_ADD, socket.descriptor, &event)
+}
+
+func (dispatcher *Dispatcher) forgetSocket(socket *Socket) {
+	dispatcher.mutex.Lock()
+	defer dispatcher.mutex.Unlock()
+	dispatcher.sockets[socket.descriptor] = nil
 }
 
 func (dispatcher *Dispatcher) queueSocket(socket *Socket) {

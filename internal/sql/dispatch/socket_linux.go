@@ -29,7 +29,9 @@ const (
 
 // attachment is the state of a socket that a Dispatcher watches.
 type attachment struct {
-	state              atomic.Uint32
+	state atomic.Uint32
+	// generation tells the socket's events from those of an earlier socket with the same descriptor.
+	generation         int32
 	isHungUp, isClosed atomic.Bool
 	isAttached         bool
 	// mayHaveInput is false from a read that emptied the socket until the next event.
@@ -63,9 +65,8 @@ func (socket *Socket) Serve(dispatcher *Dispatcher, handler Handler) error {
 	defer socket.closeDescriptor()
 	socket.handler, socket.wake, socket.finished = handler, make(chan struct{}, 1), make(chan error, 1)
 	socket.state.Store(stateNotified)
-	dispatcher.setSocket(socket.descriptor, socket)
-	defer dispatcher.setSocket(socket.descriptor, nil)
-	if err := dispatcher.watchDescriptor(socket.descriptor, unix.EPOLLIN|unix.EPOLLOUT|unix.EPOLLRDHUP); err != nil {
+	defer dispatcher.forgetSocket(socket)
+	if err := dispatcher.watchSocket(socket); err != nil {
 		return fmt.Errorf("add a socket to the epoll set: %w", err)
 	}
 	socket.dispatcher = dispatcher
