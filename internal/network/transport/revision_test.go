@@ -17,7 +17,7 @@ func TestBothSidesUseTheLowerRevision(t *testing.T) {
 		endpoint.LimitRevision(revision)
 		return endpoint
 	}
-	revisions := []transport.Revision{transport.RevisionInitial, transport.RevisionCompression, transport.RevisionEarlyBatches, transport.RevisionPartyClocks, transport.RevisionFormat4}
+	revisions := []transport.Revision{transport.RevisionFormat3, transport.RevisionFormat4}
 	for _, listenerRevision := range revisions {
 		endpoint := newEndpointAt("log1", listenerRevision)
 		endpoint.Handle("revision", func(_ context.Context, conn *transport.Conn) error { return conn.Send(byte(conn.Revision())) })
