@@ -7,7 +7,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -15,17 +14,13 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/base/descriptors"
 	"github.com/vinterhall/vinterdb/internal/base/tcp"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
 const (
@@ -197,88 +192,6 @@ func (endpoint *Endpoint) setHandler(service serviceKey, handler Handler) {
 	endpoint.handlers[service] = handler
 }
 
-// Serve accepts connections until ctx ends, closes listener, and waits for the handlers to return.
-func (endpoint *Endpoint) Serve(ctx context.Context, listener net.Listener) error {
-	// Accept fails, and a second Close returns, before the first Close has released the address. A restart
-	// binds that address at once, so the deferred call waits for the first.
-	closeListener := sync.OnceFunc(func() { listener.Close() })
-	defer closeListener()
-	defer context.AfterFunc(ctx, closeListener)()
-	var handlers sync.WaitGroup
-	defer handlers.Wait()
-	pendingHandshakes := make(chan struct{}, descriptors.SharePeerHandshakes.LimitCount(maxPendingHandshakes))
-	for {
-		socket, err := listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return nil
-		}
-		if err != nil {
-			endpoint.logger.Warn("accept peer connection", "error", err)
-			time.Sleep(maximumRedialDelay)
-			continue
-		}
-		select {
-		case pendingHandshakes <- struct{}{}:
-		default:
-			socket.Close()
-			continue
-		}
-		handlers.Go(func() {
-			var handler Handler
-			var releaseSession func()
-			conn, err := endpoint.establish(ctx, endpoint.startTLSServer(endpoint.wrapSocket(socket)), false, func(conn *Conn) (err error) {
-				if conn.isOpen {
-					if releaseSession, err = endpoint.openSessions.admitSession(conn); err != nil {
-						return errors.Join(err, conn.Send(handshakeKind, []byte(err.Error())))
-					}
-				}
-				handler, err = endpoint.answerServiceRequest(conn)
-				return err
-			})
-			<-pendingHandshakes
-			if err == nil {
-				err = conn.runHandler(ctx, handler)
-			}
-			if releaseSession != nil {
-				releaseSession()
-			}
-			endpoint.logger.Debug("inbound peer connection ended", "address", socket.RemoteAddr(), "error", err)
-		})
-	}
-}
-
-func (endpoint *Endpoint) answerServiceRequest(conn *Conn) (Handler, error) {
-	_, request, err := conn.Receive(handshakeTimeout)
-	if err != nil {
-		return nil, err
-	}
-	handler, err := endpoint.findHandler(request, conn)
-	if err != nil {
-		return nil, errors.Join(err, conn.Send(handshakeKind, []byte(err.Error())))
-	}
-	return handler, conn.Send(handshakeKind)
-}
-
-func (endpoint *Endpoint) findHandler(request []byte, conn *Conn) (Handler, error) {
-	reader := canon.NewReader(request)
-	if version := reader.ReadUvarint32(); version != protocolVersion {
-		return nil, fmt.Errorf("protocol version=%d, expected %d", version, protocolVersion)
-	}
-	ledgerID, service := proof.ReadHash(&reader), reader.ReadString()
-	if err := reader.Finish(); err != nil {
-		return nil, err
-	}
-	if expected := endpoint.getLedgerID(conn); ledgerID != expected {
-		return nil, fmt.Errorf("%s=%s, expected %s", otherLedgerPrefix, ledgerID, expected)
-	}
-	endpoint.mutex.Lock()
-	defer endpoint.mutex.Unlock()
-	if handler := endpoint.handlers[serviceKey{service, conn.isOpen}]; handler != nil {
-		return handler, nil
-	}
-	return nil, newUnknownServiceError(service)
-}
-
 // otherLedgerPrefix starts the refusal of a dialer that follows another branch.
 const otherLedgerPrefix = "branch or network ID"
 
@@ -297,112 +210,6 @@ var ErrUnknownService = errors.New("not available")
 // newUnknownServiceError has the same text in every release, because the dialer recognizes the refusal by it.
 func newUnknownServiceError(service string) error {
 	return fmt.Errorf("service %.64q is %w", service, ErrUnknownService)
-}
-
-// Dial connects to a service of peer. ctx bounds the handshake only; the caller closes the Conn.
-func (endpoint *Endpoint) Dial(ctx context.Context, peer proof.Node, service string) (*Conn, error) {
-	return endpoint.dial(ctx, peer, service, dialMember)
-}
-
-func (endpoint *Endpoint) dial(ctx context.Context, peer proof.Node, service string, mode dialMode) (*Conn, error) {
-	if mode == dialMember && peer.Role == proof.RoleLog && !endpoint.isLogNode {
-		return endpoint.dialLogNode(ctx, peer, service)
-	}
-	return endpoint.dialDirectly(ctx, peer, service, mode)
-}
-
-func (endpoint *Endpoint) connectSocket(ctx context.Context, peer proof.Node) (net.Conn, error) {
-	party, _ := endpoint.Membership().FindParty(peer.Party)
-	// The node may have moved since the caller selected it.
-	if index := slices.IndexFunc(party.Nodes, func(member proof.Node) bool { return member.PublicKey == peer.PublicKey }); index >= 0 {
-		peer.Address = cmp.Or(party.Nodes[index].Address, peer.Address)
-	}
-	address := cmp.Or(endpoint.peerAddresses[party.Name+"/"+peer.Name], endpoint.peerAddresses[peer.Name], peer.Address)
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	socket, err := tcp.Dial(ctx, endpoint.sockets, address)
-	if err != nil {
-		return nil, fmt.Errorf("connect to %s: %w", peer.Name, err)
-	}
-	return endpoint.wrapSocket(socket), nil
-}
-
-func (endpoint *Endpoint) dialDirectly(ctx context.Context, peer proof.Node, service string, mode dialMode) (*Conn, error) {
-	socket, err := endpoint.connectSocket(ctx, peer)
-	if err != nil {
-		return nil, err
-	}
-	return endpoint.requestService(ctx, socket, peer, service, mode)
-}
-
-// refusalError means that the link works, but one side refused a key or the service.
-type refusalError struct{ error }
-
-func (err refusalError) Unwrap() error { return err.error }
-
-// requestService runs the dialer's side of the handshake on socket.
-func (endpoint *Endpoint) requestService(ctx context.Context, socket net.Conn, peer proof.Node, service string, mode dialMode) (*Conn, error) {
-	conn, err := endpoint.establish(ctx, endpoint.startTLSClient(socket, mode), mode != dialMember, func(conn *Conn) error {
-		if mode == dialOpen && !conn.isOpen {
-			return errors.New("the peer's release has no open services")
-		}
-		if mode == dialMember && conn.peer.PublicKey != peer.PublicKey {
-			endpoint.ReportKeyMismatch(peer)
-			return refusalError{fmt.Errorf("node %s answered instead", conn.peer.Name)}
-		}
-		ledgerID := endpoint.getLedgerID(conn)
-		if err := conn.Send(handshakeKind, canon.AppendUvarint(nil, protocolVersion), ledgerID[:], canon.AppendString(nil, service)); err != nil {
-			return err
-		}
-		_, refusal, err := conn.Receive(handshakeTimeout)
-		if unknown := newUnknownServiceError(service); string(refusal) == unknown.Error() {
-			return refusalError{fmt.Errorf("refused: %w", unknown)}
-		}
-		if strings.HasPrefix(string(refusal), otherLedgerPrefix) && !conn.isOpen {
-			endpoint.ReportKeyMismatch(peer)
-		}
-		if len(refusal) > 0 {
-			return refusalError{fmt.Errorf("refused: %.256q", refusal)}
-		}
-		return err
-	})
-	if err == nil {
-		return conn, nil
-	}
-	if isRefusal := endpoint.recordKeyRefusal(peer, err); isRefusal || errors.Is(err, ErrUnknownPeer) && mode == dialMember {
-		endpoint.ReportKeyMismatch(peer)
-		err = refusalError{err}
-	}
-	return nil, fmt.Errorf("connect to %s at %s: %w", peer.Name, socket.RemoteAddr(), err)
-}
-
-// Call dials a service, runs handler on the connection and closes it.
-func (endpoint *Endpoint) Call(ctx context.Context, peer proof.Node, service string, handler Handler) error {
-	return endpoint.call(ctx, peer, service, dialMember, handler)
-}
-
-func (endpoint *Endpoint) call(ctx context.Context, peer proof.Node, service string, mode dialMode, handler Handler) error {
-	conn, err := endpoint.dial(ctx, peer, service, mode)
-	if err != nil {
-		return err
-	}
-	return conn.runHandler(ctx, handler)
-}
-
-// Maintain repeats Call, with exponential backoff, until ctx ends.
-func (endpoint *Endpoint) Maintain(ctx context.Context, peer proof.Node, service string, handler Handler) {
-	for delay := minimumRedialDelay; ctx.Err() == nil; delay = min(2*delay, maximumRedialDelay) {
-		start := time.Now()
-		err := endpoint.Call(ctx, peer, service, handler)
-		endpoint.logger.Debug("outbound peer connection ended", "peer", peer.Name, "service", service, "error", err)
-		if time.Since(start) > maximumRedialDelay {
-			delay = minimumRedialDelay
-		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
-	}
 }
 
 // establish runs the TLS handshake and then negotiateService. It closes the socket if either fails.
