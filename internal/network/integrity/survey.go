@@ -2,6 +2,7 @@ package integrity
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/network/relay"
@@ -15,29 +16,24 @@ import (
 func SurveyBranches(ctx context.Context, endpoint *transport.Endpoint, keyProof proof.KeyChanges, signing *proof.Membership) relay.Survey {
 	comparisonContext, cancel := context.WithTimeout(ctx, 2*roundTimeout)
 	defer cancel()
-	var mutex sync.Mutex
-	var polls sync.WaitGroup
-	heads := map[proof.Node]proof.LogHead{}
-	for peer := range endpoint.Membership().Nodes() {
-		polls.Go(func() {
-			checkpoint, err := fetchCheckpointProof(comparisonContext, endpoint, peer, keyProof)
-			if err != nil || checkpoint == nil {
-				return
-			}
-			if extended, err := signing.Extend(checkpoint.KeyChanges); checkpoint.Verify(signing) == nil || err == nil && checkpoint.Verify(extended) == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				heads[peer] = checkpoint.LogHead
-			}
-		})
-	}
-	// A log node that needs a tunnel answers only this survey.
-	survey := relay.SurveyCheckpoints(ctx, endpoint, signing)
-	polls.Wait()
-	for peer, head := range heads {
-		if head.Height > survey.Highest.Height {
-			survey.Highest, survey.Holder = head, peer
+	var survey relay.Survey
+	var plainQuery sync.WaitGroup
+	// A log node that needs a tunnel answers only this query.
+	plainQuery.Go(func() { survey = relay.SurveyCheckpoints(ctx, endpoint, signing) })
+	peers := slices.Collect(endpoint.Membership().Nodes())
+	heads := transport.QueryPeers(peers, func(peer proof.Node) *proof.LogHead {
+		checkpoint, err := fetchCheckpointProof(comparisonContext, endpoint, peer, keyProof)
+		if err != nil || checkpoint == nil {
+			return nil
 		}
+		if extended, err := signing.Extend(checkpoint.KeyChanges); checkpoint.Verify(signing) == nil || err == nil && checkpoint.Verify(extended) == nil {
+			return &checkpoint.LogHead
+		}
+		return nil
+	})
+	plainQuery.Wait()
+	for index, peer := range peers {
+		survey.AddHead(peer, heads[index])
 	}
 	return survey
 }

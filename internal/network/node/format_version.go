@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
@@ -56,20 +55,16 @@ func checkFormatSupport(membership *proof.Membership, version uint32, fetchStatu
 		return err
 	}
 	nodes := slices.Collect(membership.Nodes())
-	problems := make([]string, len(nodes))
-	var requests sync.WaitGroup
-	for index, peer := range nodes {
-		requests.Go(func() {
-			if status, err := fetchStatus(peer); err != nil {
-				problems[index] = peer.Name + " is unreachable"
-			} else if status.SupportedFormatVersion < version {
-				problems[index] = peer.Name + " needs an upgrade"
-			} else if !membership.Rules().ConvertsNumbersByValue() && peer.Role != proof.RoleLog {
-				problems[index] = describeBlockingJob(peer.Name, status)
-			}
-		})
-	}
-	requests.Wait()
+	problems := transport.QueryPeers(nodes, func(peer proof.Node) string {
+		if status, err := fetchStatus(peer); err != nil {
+			return peer.Name + " is unreachable"
+		} else if status.SupportedFormatVersion < version {
+			return peer.Name + " needs an upgrade"
+		} else if !membership.Rules().ConvertsNumbersByValue() && peer.Role != proof.RoleLog {
+			return describeBlockingJob(peer.Name, status)
+		}
+		return ""
+	})
 
 	type nodeGroup struct {
 		party proof.PartyID

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/network/transport"
@@ -35,18 +34,13 @@ func FindNewestSuccessor(ctx context.Context, endpoint *transport.Endpoint, logg
 
 // fetchSuccessors returns one successor of known for each of peers that proves one, newest first.
 func fetchSuccessors(ctx context.Context, endpoint *transport.Endpoint, peers []proof.Node, known *proof.Membership, logger *slog.Logger) []*proof.Membership {
-	successors := make([]*proof.Membership, len(peers))
-	var polls sync.WaitGroup
-	for index, peer := range peers {
-		polls.Go(func() {
-			found, err := fetchSuccessor(ctx, endpoint, peer, known)
-			if err != nil {
-				logger.Debug("ask for successors of the log keys", "peer", peer.Name, "error", err)
-			}
-			successors[index] = found
-		})
-	}
-	polls.Wait()
+	successors := transport.QueryPeers(peers, func(peer proof.Node) *proof.Membership {
+		found, err := fetchSuccessor(ctx, endpoint, peer, known)
+		if err != nil {
+			logger.Debug("ask for successors of the log keys", "peer", peer.Name, "error", err)
+		}
+		return found
+	})
 	successors = slices.DeleteFunc(successors, func(candidate *proof.Membership) bool { return candidate == nil })
 	slices.SortStableFunc(successors, func(left, right *proof.Membership) int {
 		return cmp.Compare(right.Sequence, left.Sequence)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/network/transport"
@@ -22,31 +21,36 @@ type Survey struct {
 	PartyCount int
 }
 
+// AddHead takes the head of an authentic checkpoint of holder, or nil.
+func (survey *Survey) AddHead(holder proof.Node, head *proof.LogHead) {
+	if head != nil && head.Height > survey.Highest.Height {
+		survey.Highest, survey.Holder = *head, holder
+	}
+}
+
 // SurveyCheckpoints asks every node of the endpoint's membership for its checkpoint. A checkpoint is authentic if the
 // log keys of one of memberships signed it, so no party can overstate its height.
 func SurveyCheckpoints(ctx context.Context, endpoint *transport.Endpoint, memberships ...*proof.Membership) (survey Survey) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	var mutex sync.Mutex
-	var polls sync.WaitGroup
-	parties := map[proof.PartyID]bool{}
-	for peer := range endpoint.Membership().Nodes() {
-		polls.Go(func() {
-			checkpoint, hasExpectedKey, err := fetchCheckpoint(ctx, endpoint, peer)
-			if err != nil || checkpoint == nil || !slices.ContainsFunc(memberships, func(membership *proof.Membership) bool { return checkpoint.Verify(membership) == nil }) {
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			if peer.Role != proof.RoleLog && hasExpectedKey {
-				parties[peer.Party] = true
-			}
-			if checkpoint.Height > survey.Highest.Height {
-				survey.Highest, survey.Holder = checkpoint.LogHead, peer
-			}
-		})
+	type reply struct {
+		head           *proof.LogHead
+		hasExpectedKey bool
 	}
-	polls.Wait()
+	peers, parties := slices.Collect(endpoint.Membership().Nodes()), map[proof.PartyID]bool{}
+	replies := transport.QueryPeers(peers, func(peer proof.Node) reply {
+		checkpoint, hasExpectedKey, err := fetchCheckpoint(ctx, endpoint, peer)
+		if err != nil || checkpoint == nil || !slices.ContainsFunc(memberships, func(membership *proof.Membership) bool { return checkpoint.Verify(membership) == nil }) {
+			return reply{}
+		}
+		return reply{&checkpoint.LogHead, hasExpectedKey}
+	})
+	for index, peer := range peers {
+		if replies[index].hasExpectedKey && peer.Role != proof.RoleLog {
+			parties[peer.Party] = true
+		}
+		survey.AddHead(peer, replies[index].head)
+	}
 	survey.PartyCount = len(parties)
 	return survey
 }

@@ -87,13 +87,7 @@ func (keeper *Keeper) sendReports(ctx context.Context, reports []*report) {
 	if len(reports) == 0 {
 		return
 	}
-	logNodes := keeper.ledger.Membership().Latest().LogNodes
-	replies := make([][][]byte, len(logNodes))
-	var calls sync.WaitGroup
-	for index, peer := range logNodes {
-		calls.Go(func() { replies[index] = keeper.exchangeReports(ctx, peer, reports) })
-	}
-	calls.Wait()
+	replies := transport.QueryPeers(keeper.ledger.Membership().Latest().LogNodes, func(peer proof.Node) [][]byte { return keeper.exchangeReports(ctx, peer, reports) })
 	for number, sent := range reports {
 		var remaining []payload.Reference
 		for index, reference := range sent.references {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"slices"
-	"sync"
 
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
@@ -55,27 +54,22 @@ func findMaxTransferHeight(ctx context.Context, runtime *node.Runtime, store *le
 		}
 		admissionHeight = applied.Height
 	}
-	peers := verifierclient.ListOtherVerifiers(runtime)
-	signedHeights := make([]proof.Height, len(peers))
 	ctx, cancel := context.WithTimeout(ctx, replyTimeout)
 	defer cancel()
-	var calls sync.WaitGroup
-	for index, peer := range peers {
-		calls.Go(func() {
-			// A peer that does not answer only makes this node replay more.
-			_ = runtime.Endpoint.Call(ctx, peer, lastSignatureService, func(_ context.Context, conn *transport.Conn) error {
-				_, payload, err := conn.Receive(replyTimeout)
-				reader := canon.NewReader(payload)
-				signature := proof.ReadCountersignature(&reader)
-				signer, signatureErr := signature.Verify(history.At(signature.LastHeight))
-				logRoot, rootErr := store.RootAt(signature.LastHeight)
-				if signatureErr == nil && rootErr == nil && signer.ID == runtime.Self.ID && logRoot == signature.LogRoot {
-					signedHeights[index] = signature.LastHeight
-				}
-				return err
-			})
+	signedHeights := transport.QueryPeers(verifierclient.ListOtherVerifiers(runtime), func(peer proof.Node) (signedHeight proof.Height) {
+		// A peer that does not answer only makes this node replay more.
+		_ = runtime.Endpoint.Call(ctx, peer, lastSignatureService, func(_ context.Context, conn *transport.Conn) error {
+			_, payload, err := conn.Receive(replyTimeout)
+			reader := canon.NewReader(payload)
+			signature := proof.ReadCountersignature(&reader)
+			signer, signatureErr := signature.Verify(history.At(signature.LastHeight))
+			logRoot, rootErr := store.RootAt(signature.LastHeight)
+			if signatureErr == nil && rootErr == nil && signer.ID == runtime.Self.ID && logRoot == signature.LogRoot {
+				signedHeight = signature.LastHeight
+			}
+			return err
 		})
-	}
-	calls.Wait()
+		return signedHeight
+	})
 	return slices.Max(append(signedHeights, admissionHeight)), nil
 }

@@ -3,13 +3,13 @@ package console
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
+	"github.com/vinterhall/vinterdb/internal/network/transport"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -99,16 +99,12 @@ func (monitor *monitor) run(ctx context.Context) error {
 func (monitor *monitor) takeSample(ctx context.Context, previous *networkSample) *networkSample {
 	membership, timestamp := monitor.runtime.Endpoint.Membership(), proof.NewTimestamp(monitor.runtime.Now())
 	members := slices.Collect(membership.Nodes())
-	sample := &networkSample{monitor.runtime.GetStatus(), timestamp, make([]nodeSample, len(members)), map[proof.NodeID][]node.LatencyBucket{}, []latencyPoint{}}
-	var calls sync.WaitGroup
-	for index, member := range members {
-		calls.Go(func() {
-			status, err := monitor.runtime.FetchPeerStatus(ctx, member)
-			party, _ := membership.FindParty(member.Party)
-			sample.nodes[index] = nodeSample{status, member.Name, member.Role, party.Name, err == nil}
-		})
-	}
-	calls.Wait()
+	sample := &networkSample{monitor.runtime.GetStatus(), timestamp, nil, map[proof.NodeID][]node.LatencyBucket{}, []latencyPoint{}}
+	sample.nodes = transport.QueryPeers(members, func(member proof.Node) nodeSample {
+		status, err := monitor.runtime.FetchPeerStatus(ctx, member)
+		party, _ := membership.FindParty(member.Party)
+		return nodeSample{status, member.Name, member.Role, party.Name, err == nil}
+	})
 	for index, member := range members {
 		sample.histograms[member.ID], sample.nodes[index].CommitLatency = sample.nodes[index].CommitLatency, nil
 	}
