@@ -117,18 +117,20 @@ func (node *observedNode) Commit(ctx context.Context, request txn.CommitRequest)
 
 func (node *observedNode) Scheduler() txn.Scheduler { return node }
 
-func (node *observedNode) NewTicket() txn.Ticket { return observedTicket{node.Node.NewTicket(), node} }
+func (node *observedNode) NewTransactionLocks() txn.TransactionLocks {
+	return observedTicket{node.Node.NewTransactionLocks(), node}
+}
 
 type observedTicket struct {
-	txn.Ticket
+	txn.TransactionLocks
 	node *observedNode
 }
 
-func (ticket observedTicket) LockRows(ctx context.Context, progress txn.Progress, request txn.LockRequest) ([]txn.RowAccess, error) {
+func (txnLocks observedTicket) LockRows(ctx context.Context, progress txn.Progress, request txn.LockRequest) ([]txn.RowAccess, error) {
 	for _, row := range request.Rows {
-		ticket.node.observations = append(ticket.node.observations, fmt.Sprintf("lock %x, selection %x", row.Key, request.Selection))
+		txnLocks.node.observations = append(txnLocks.node.observations, fmt.Sprintf("lock %x, selection %x", row.Key, request.Selection))
 	}
-	return ticket.Ticket.LockRows(ctx, progress, request)
+	return txnLocks.TransactionLocks.LockRows(ctx, progress, request)
 }
 
 // observeStatements returns for each statement what other parties see of it. A query runs in a transaction that writes, which publishes its reads.

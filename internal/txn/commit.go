@@ -26,9 +26,9 @@ type CommitRequest struct {
 	SharesKeys bool
 	// RowBytes is the size of the old and new rows of the writes.
 	RowBytes int
-	// Ticket may be nil. Writes are the updates and deletes, and are valid until the transaction's Close.
-	Ticket Ticket
-	Writes []RowWrite
+	// TransactionLocks may be nil. Writes are the updates and deletes, and are valid until the transaction's Close.
+	TransactionLocks TransactionLocks
+	Writes           []RowWrite
 	// IsRetry says that the server runs the transaction again. Expiry, unless 0, is that of its first attempt.
 	IsRetry bool
 	Expiry  proof.Timestamp

@@ -59,10 +59,10 @@ type Progress struct {
 
 // Scheduler makes transactions that contend for a row wait for each other. It is advisory: it reduces
 // aborts and never affects the outcome of a submitted transaction.
-type Scheduler interface{ NewTicket() Ticket }
+type Scheduler interface{ NewTransactionLocks() TransactionLocks }
 
-// Ticket is a Scheduler's record of one transaction. Its errors are ErrLocked, ErrOverloaded and those of ctx.
-type Ticket interface {
+// TransactionLocks is a Scheduler's record of one transaction. Its errors are ErrLocked, ErrOverloaded and those of ctx.
+type TransactionLocks interface {
 	// LockRows returns the rows that it locked, once this node has applied their previous holders' commits.
 	LockRows(ctx context.Context, progress Progress, request LockRequest) ([]RowAccess, error)
 	// AddPassiveLock locks a row against NOWAIT and SKIP LOCKED on this node. It neither waits nor makes a transaction wait,
@@ -74,16 +74,16 @@ type Ticket interface {
 	// PlanReads reports whether reads would probably conflict, unless they are repeated after WaitForReads. It does not retain the slice.
 	PlanReads(progress Progress, reads []RowAccess) bool
 	WaitForReads(ctx context.Context) error
-	// Release ends the ticket and its locks.
+	// Release ends the record and releases its locks.
 	Release()
 }
 
-// getTicket requires Options.Scheduler.
-func (transaction *Transaction) getTicket() Ticket {
-	if transaction.ticket == nil {
-		transaction.ticket = transaction.options.Scheduler.NewTicket()
+// getLocks requires Options.Scheduler.
+func (transaction *Transaction) getLocks() TransactionLocks {
+	if transaction.txnLocks == nil {
+		transaction.txnLocks = transaction.options.Scheduler.NewTransactionLocks()
 	}
-	return transaction.ticket
+	return transaction.txnLocks
 }
 
 func (transaction *Transaction) getProgress() Progress {
@@ -96,7 +96,7 @@ func (transaction *Transaction) LockRows(ctx context.Context, request LockReques
 	if transaction.options.Scheduler == nil || len(request.Rows) == 0 {
 		return request.Rows, nil
 	}
-	locked, err := transaction.getTicket().LockRows(ctx, transaction.getProgress(), request)
+	locked, err := transaction.getLocks().LockRows(ctx, transaction.getProgress(), request)
 	if err != nil {
 		return nil, err
 	}
@@ -110,20 +110,20 @@ func (transaction *Transaction) takesPassiveLocks() bool {
 
 // NeedsPassiveLocks reports whether AddPassiveLock has an effect on further rows of a table.
 func (transaction *Transaction) NeedsPassiveLocks(id table.ID) bool {
-	return transaction.takesPassiveLocks() && (transaction.ticket == nil || !transaction.ticket.HasTableLock(id))
+	return transaction.takesPassiveLocks() && (transaction.txnLocks == nil || !transaction.txnLocks.HasTableLock(id))
 }
 
-// AddPassiveLock calls Ticket.AddPassiveLock.
+// AddPassiveLock calls TransactionLocks.AddPassiveLock.
 func (transaction *Transaction) AddPassiveLock(row RowAccess, isShared bool) {
 	if transaction.takesPassiveLocks() {
-		transaction.getTicket().AddPassiveLock(row, isShared)
+		transaction.getLocks().AddPassiveLock(row, isShared)
 	}
 }
 
-// LockTable calls Ticket.LockTable.
+// LockTable calls TransactionLocks.LockTable.
 func (transaction *Transaction) LockTable(id table.ID) {
 	if transaction.takesPassiveLocks() {
-		transaction.getTicket().LockTable(id)
+		transaction.getLocks().LockTable(id)
 	}
 }
 
@@ -152,13 +152,13 @@ func (transaction *Transaction) NeedsRestart() bool {
 	if len(reads) == 0 || !transaction.statement.isUndoable {
 		return false
 	}
-	return transaction.getTicket().PlanReads(transaction.getProgress(), reads)
+	return transaction.getLocks().PlanReads(transaction.getProgress(), reads)
 }
 
 // RestartStatement undoes the statement's reads and writes, waits until they are likely to hold, and calls Refresh.
 func (transaction *Transaction) RestartStatement(ctx context.Context) error {
 	transaction.undoStatement()
-	if err := transaction.ticket.WaitForReads(ctx); err != nil {
+	if err := transaction.txnLocks.WaitForReads(ctx); err != nil {
 		return err
 	}
 	return transaction.Refresh()
@@ -168,7 +168,7 @@ func (transaction *Transaction) RestartStatement(ctx context.Context) error {
 func (transaction *Transaction) NewCommitRequest() (CommitRequest, error) {
 	body, err := transaction.EncodeBody()
 	request := CommitRequest{
-		Body: body, Attachments: transaction.ListAttachments(), SharesKeys: transaction.sharesKeys, RowBytes: transaction.countRowBytes(), Ticket: transaction.ticket,
+		Body: body, Attachments: transaction.ListAttachments(), SharesKeys: transaction.sharesKeys, RowBytes: transaction.countRowBytes(), TransactionLocks: transaction.txnLocks,
 	}
 	if err != nil || len(transaction.writes) > maxScheduledWrites {
 		return request, err

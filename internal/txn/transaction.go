@@ -56,8 +56,8 @@ type Transaction struct {
 	commands []txbody.Command
 	// needsValidation is set by RequireValidation.
 	needsValidation bool
-	// ticket is created by the first read that the Scheduler sees.
-	ticket Ticket
+	// txnLocks is created by the first read that the Scheduler sees.
+	txnLocks TransactionLocks
 	// log is nil for a read-only transaction, and after Close.
 	log       *readLog
 	statement statementStart
@@ -192,9 +192,9 @@ func (transaction *Transaction) SetRequestRecord(record []byte) { transaction.re
 // Close releases the row locks. Call it after the commit has returned, or to roll back. It is idempotent.
 // The transaction must not read, write or be encoded afterwards.
 func (transaction *Transaction) Close() {
-	if transaction.ticket != nil {
-		transaction.ticket.Release()
-		transaction.ticket = nil
+	if transaction.txnLocks != nil {
+		transaction.txnLocks.Release()
+		transaction.txnLocks = nil
 	}
 	transaction.releaseLog()
 	transaction.memory.Release()

@@ -9,5 +9,5 @@
 - **Fix:** Any key may answer the survey for a party node, also for `log resume`, although only a known key counts as that party's confirmation.
   `create recover-fork` also asks through the comparison service, which accepts a proof of the proposer's key and proves replaced log nodes.
 - **Cost:** One more connection per node. A node of f416a5f has no comparison service, so it answers only a proposer whose key it knows.
-- **Test:** `TestSurveyFindsALongerLedgerDespiteDifferentKeys` and `TestRelaySurveyTakesACheckpointButNoConfirmationFromAnUnknownKey` in
-  `internal/network/integrity/survey_test.go`. The original reproduction passes.
+- **Test:** `TestPeerQueryFindsALongerLedgerDespiteDifferentKeys` and `TestRelayQueryTakesACheckpointButNoConfirmationFromAnUnknownKey` in
+  `internal/network/integrity/peer_branches_test.go`. The original reproduction passes.

@@ -202,8 +202,8 @@ func raiseLedgerAlarm(runtime *node.Runtime, currentHeight proof.Height, cause e
 		"The ledger stored on %s was edited or damaged. The node withholds the batch and fetches it again from a peer. Cause: %v", runtime.Self.Name, cause)}, nil)
 }
 
-// FetchSubstitutes passes the batch at height and some later sealed ones from a peer to ledger.Store.AddSubstitute.
-func FetchSubstitutes(ctx context.Context, runtime *node.Runtime, store *ledger.Store, height proof.Height) error {
+// FetchFallbackRecords passes the batch at height and some later sealed ones from a peer to ledger.Store.AddFallbackRecord.
+func FetchFallbackRecords(ctx context.Context, runtime *node.Runtime, store *ledger.Store, height proof.Height) error {
 	const maxBytes = 4 << 20
 	checkpoint, byteCount := store.Checkpoint(), 0
 	if checkpoint == nil || checkpoint.Height < height {
@@ -213,7 +213,7 @@ func FetchSubstitutes(ctx context.Context, runtime *node.Runtime, store *ledger.
 	peers := slices.DeleteFunc(listPeers(runtime), func(peer proof.Node) bool { return peer.Role == proof.RoleReplica })
 	return fetchFromPeers(ctx, runtime, peers, checkpoint.LogHead, func(fetcher relay.Fetcher) error {
 		return fetcher.VisitBatches(height, func(batch *proof.Batch) (needsMore bool) {
-			store.AddSubstitute(batch)
+			store.AddFallbackRecord(batch)
 			height, byteCount = height+1, byteCount+len(batch.Encoded)
 			return byteCount < maxBytes && store.IsSealed(height)
 		})

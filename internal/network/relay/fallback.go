@@ -69,7 +69,7 @@ func (subscriber *Subscriber) findUnknownLogNodes(ctx context.Context) []proof.N
 	if subscriber.hasHeartbeats() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, successorSurveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, successorQueryTimeout)
 	defer cancel()
 	config := &subscriber.config
 	known := config.Endpoint.Membership()

@@ -14,15 +14,15 @@ import (
 
 // A node that was down may know none of the current log nodes. Its peers prove the successors to it, so that it can dial them.
 const (
-	successorSurveyTimeout = time.Second
-	// logSuccessorSurveyTimeout can be longer, because a log node's other work does not wait for its survey.
-	logSuccessorSurveyTimeout = 5 * time.Second
+	successorQueryTimeout = time.Second
+	// logSuccessorQueryTimeout can be longer, because a log node's other work does not wait for its query.
+	logSuccessorQueryTimeout = 5 * time.Second
 )
 
 // FindNewestSuccessor asks the log nodes and the verifiers for replacements of log nodes that the membership of endpoint lacks.
 // It returns the membership after the newest proven one, or nil. The result omits the parties' changes of their own nodes.
 func FindNewestSuccessor(ctx context.Context, endpoint *transport.Endpoint, logger *slog.Logger) *proof.Membership {
-	ctx, cancel := context.WithTimeout(ctx, logSuccessorSurveyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, logSuccessorQueryTimeout)
 	defer cancel()
 	known := endpoint.Membership()
 	successors := fetchSuccessors(ctx, endpoint, slices.Concat(known.LogNodes, known.ListNodes(proof.RoleVerifier)), known, logger)

@@ -37,8 +37,8 @@ func listLeaseIDs(rows []txn.RowAccess) (ids []lease.ID) {
 	return ids
 }
 
-func listHeldLeases(ticket txn.Ticket) (ids []lease.ID) {
-	for _, held := range ticket.(*Ticket).leases {
+func listHeldLeases(txnLocks txn.TransactionLocks) (ids []lease.ID) {
+	for _, held := range txnLocks.(*TransactionLocks).leases {
 		ids = append(ids, held.IDs...)
 	}
 	return ids
@@ -115,13 +115,13 @@ func TestClaimLeasesOnlyTheRowsThatItReturns(t *testing.T) {
 	} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			f.config.Leader = &refusingLeader{fakeLeader: &f.leader, remoteLocks: f.listRows(stockColumn, testCase.remoteIDs...)}
-			ticket, _, err := f.lockRows(txn.LockRequest{Rows: f.listRows(stockColumn, testCase.ownIDs...), Mode: txn.LockOrFail})
+			txnLocks, _, err := f.lockRows(txn.LockRequest{Rows: f.listRows(stockColumn, testCase.ownIDs...), Mode: txn.LockOrFail})
 			require.NoError(t, err)
 			request := txn.LockRequest{Rows: f.listRows(stockColumn, 1, 2, 3, 4, 5, 6), Mode: txn.LockOrSkip, Count: len(testCase.expectedIDs)}
-			actual, err := ticket.LockRows(t.Context(), txn.Progress{StatementNumber: 2}, request)
+			actual, err := txnLocks.LockRows(t.Context(), txn.Progress{StatementNumber: 2}, request)
 			require.NoError(t, err)
 			require.Equal(t, f.listRows(stockColumn, testCase.expectedIDs...), actual)
-			require.ElementsMatch(t, listLeaseIDs(actual), listHeldLeases(ticket))
+			require.ElementsMatch(t, listLeaseIDs(actual), listHeldLeases(txnLocks))
 		})
 	}
 }
@@ -133,20 +133,20 @@ func TestClaimReplacesARowThatWasLockedDuringItsRequest(t *testing.T) {
 			_, _, err := f.lockRows(txn.LockRequest{Rows: rows[:1]})
 			require.NoError(t, err)
 		}}
-		ticket, actual, err := f.lockRows(txn.LockRequest{Rows: rows, Mode: txn.LockOrSkip, Count: 2})
+		txnLocks, actual, err := f.lockRows(txn.LockRequest{Rows: rows, Mode: txn.LockOrSkip, Count: 2})
 		require.NoError(t, err)
 		require.Equal(t, rows[1:], actual)
-		require.ElementsMatch(t, listLeaseIDs(actual), listHeldLeases(ticket))
+		require.ElementsMatch(t, listLeaseIDs(actual), listHeldLeases(txnLocks))
 	})
 }
 
 func TestLocksEscalateToTheTableBeyondMaxRowLocks(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		claimRow := func(ticket txn.Ticket, id int64) error {
-			_, err := ticket.LockRows(t.Context(), txn.Progress{}, txn.LockRequest{Rows: f.listRows(stockColumn, id), Mode: txn.LockOrFail})
+		claimRow := func(txnLocks txn.TransactionLocks, id int64) error {
+			_, err := txnLocks.LockRows(t.Context(), txn.Progress{}, txn.LockRequest{Rows: f.listRows(stockColumn, id), Mode: txn.LockOrFail})
 			return err
 		}
-		holder, claimant := f.NewTicket(), f.NewTicket()
+		holder, claimant := f.NewTransactionLocks(), f.NewTransactionLocks()
 		for id := range int64(txn.MaxRowLocks) { // Repeated and upgraded locks of a row count once.
 			for _, isShared := range []bool{true, false, false} {
 				holder.AddPassiveLock(f.listRows(stockColumn, id)[0], isShared)

@@ -15,9 +15,9 @@ type Commit struct {
 	UsesSlot bool
 
 	scheduler *Scheduler
-	// ticket is nil for a transaction without reads.
-	ticket *Ticket
-	writes []txn.RowWrite
+	// txnLocks is nil for a transaction without reads.
+	txnLocks *TransactionLocks
+	writes   []txn.RowWrite
 	// done is nil unless the writes are in Scheduler.pending.
 	done chan struct{}
 }
@@ -25,17 +25,17 @@ type Commit struct {
 // BeginCommit must be followed by Commit.Finish. allowsSlot says that the network's format version has write slots.
 func (scheduler *Scheduler) BeginCommit(request *txn.CommitRequest, allowsSlot bool) Commit {
 	commit := Commit{scheduler: scheduler, writes: request.Writes}
-	commit.ticket, _ = request.Ticket.(*Ticket)
-	if commit.ticket != nil {
-		commit.ticket.recordWrites(request.Writes)
+	commit.txnLocks, _ = request.TransactionLocks.(*TransactionLocks)
+	if commit.txnLocks != nil {
+		commit.txnLocks.recordWrites(request.Writes)
 	}
 	// The transaction's own reads, and the waiters for its locks, must not wait for the slot.
-	bypassesSlot := commit.ticket != nil && (commit.ticket.hasExposedRead || len(commit.ticket.leases) > 0 || scheduler.locks.hasWaiters(commit.ticket.locks))
+	bypassesSlot := commit.txnLocks != nil && (commit.txnLocks.hasExposedRead || len(commit.txnLocks.leases) > 0 || scheduler.locks.hasWaiters(commit.txnLocks.locks))
 	for _, write := range commit.writes {
 		id := newRowID(write.Schema.ID, write.Key)
 		hot := scheduler.hot.getRow(id)
 		// Read-modify-writes exclude each other by locks, so only other readers make them wait.
-		if write.IsRead || commit.ticket.hasLocked(id) {
+		if write.IsRead || commit.txnLocks.hasLocked(id) {
 			hot.lostColumns = hot.observedColumns
 		}
 		if allowsSlot && hot.lostColumns.Intersects(write.Columns) {
@@ -57,34 +57,34 @@ func (scheduler *Scheduler) BeginCommit(request *txn.CommitRequest, allowsSlot b
 	return commit
 }
 
-func (ticket *Ticket) recordWrites(writes []txn.RowWrite) {
-	ticket.hasCommit = true
+func (txnLocks *TransactionLocks) recordWrites(writes []txn.RowWrite) {
+	txnLocks.hasCommit = true
 	for _, write := range writes {
 		id := newRowID(write.Schema.ID, write.Key)
-		for index := range ticket.reads {
-			if ticket.reads[index].id == id {
-				ticket.reads[index].isModified = true
+		for index := range txnLocks.reads {
+			if txnLocks.reads[index].id == id {
+				txnLocks.reads[index].isModified = true
 			}
 		}
 	}
 }
 
-// hasLocked accepts a nil ticket.
-func (ticket *Ticket) hasLocked(id rowID) bool {
-	return ticket != nil && slices.ContainsFunc(ticket.locks, func(lock *rowLock) bool { return lock.row == id && lock.hasColumns() })
+// hasLocked accepts a nil txnLocks.
+func (txnLocks *TransactionLocks) hasLocked(id rowID) bool {
+	return txnLocks != nil && slices.ContainsFunc(txnLocks.locks, func(lock *rowLock) bool { return lock.row == id && lock.hasColumns() })
 }
 
 // AnnounceHash lets the leader pass the transaction's leases on as soon as it is in a batch. Call it before the submission.
 func (commit *Commit) AnnounceHash(transactionHash proof.Hash) {
-	if commit.ticket == nil || len(commit.ticket.leases) == 0 {
+	if commit.txnLocks == nil || len(commit.txnLocks.leases) == 0 {
 		return
 	}
-	for _, held := range commit.ticket.leases {
+	for _, held := range commit.txnLocks.leases {
 		held.ReleaseWhenOrdered(transactionHash)
 	}
 	// The request of this node's next waiter then travels with the commit, instead of a round trip later.
 	if commit.done != nil {
-		commit.scheduler.locks.expireLeasedLocks(commit.ticket.locks)
+		commit.scheduler.locks.expireLeasedLocks(commit.txnLocks.locks)
 	}
 }
 
@@ -93,19 +93,19 @@ func (commit *Commit) AnnounceHash(transactionHash proof.Hash) {
 func (scheduler *Scheduler) ObserveEarlyAbort(party proof.PartyID, request *txn.CommitRequest, conflict *proof.Outcome, objects *catalog.Catalog) {
 	scheduler.Counters.EarlyAborts.Add(1)
 	scheduler.observeConflict(&proof.Transaction{Party: party, Body: request.Body}, conflict, objects, true)
-	if ticket, hasTicket := request.Ticket.(*Ticket); hasTicket {
-		ticket.recordWrites(request.Writes)
-		ticket.observeOutcome(conflict)
+	if txnLocks, hasLocks := request.TransactionLocks.(*TransactionLocks); hasLocks {
+		txnLocks.recordWrites(request.Writes)
+		txnLocks.observeOutcome(conflict)
 	}
 }
 
 // observeOutcome notes a lock that did not protect its row from another node.
-func (ticket *Ticket) observeOutcome(outcome *proof.Outcome) {
+func (txnLocks *TransactionLocks) observeOutcome(outcome *proof.Outcome) {
 	if outcome.Code != proof.OutcomeConflict {
 		return
 	}
-	id, winner := newRowID(outcome.Table, outcome.Key), ticket.scheduler.findSubmission(outcome.WinningPosition)
-	for _, read := range ticket.reads {
+	id, winner := newRowID(outcome.Table, outcome.Key), txnLocks.scheduler.findSubmission(outcome.WinningPosition)
+	for _, read := range txnLocks.reads {
 		if read.id == id && read.needsLock && !winner.isOwn && !winner.isInSlot {
 			read.history.addLeaseCredit(leaseCreditPerEvent)
 		}
@@ -120,14 +120,14 @@ func (commit *Commit) Finish(result *txn.CommitResult) {
 		}
 		close(commit.done)
 	}
-	if commit.ticket == nil {
+	if commit.txnLocks == nil {
 		return
 	}
-	for _, held := range commit.ticket.leases {
+	for _, held := range commit.txnLocks.leases {
 		held.Release(result.Height)
 	}
-	commit.ticket.observeOutcome(&result.Outcome)
-	if result.Height != 0 && !commit.ticket.windowTime.IsZero() {
-		commit.scheduler.window.recordExposure(time.Since(commit.ticket.windowTime))
+	commit.txnLocks.observeOutcome(&result.Outcome)
+	if result.Height != 0 && !commit.txnLocks.windowTime.IsZero() {
+		commit.scheduler.window.recordExposure(time.Since(commit.txnLocks.windowTime))
 	}
 }

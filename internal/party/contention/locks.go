@@ -40,7 +40,7 @@ type rowLock struct {
 	row             rowID
 	tableID         table.ID
 	columns         table.ColumnSet
-	owner           *Ticket
+	owner           *TransactionLocks
 	acquisitionTime time.Time
 	// expiry is zero until the owner has all that its statement waits for. After it, the lock makes nobody wait.
 	expiry time.Time
@@ -58,7 +58,7 @@ type rowLock struct {
 
 func (lock *rowLock) hasColumns() bool { return lock.columns != 0 }
 
-func (lock *rowLock) excludes(owner *Ticket, columns table.ColumnSet) bool {
+func (lock *rowLock) excludes(owner *TransactionLocks, columns table.ColumnSet) bool {
 	return lock.owner != owner && lock.columns.Intersects(columns)
 }
 
@@ -102,7 +102,7 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 
 // addPassiveLock returns a lock without columns, which makes no transaction wait but counts for isLocked.
 // It returns nil if owner has a sufficient lock.
-func (locks *lockTable) addPassiveLock(tableID table.ID, id rowID, owner *Ticket, isExplicit bool) *rowLock {
+func (locks *lockTable) addPassiveLock(tableID table.ID, id rowID, owner *TransactionLocks, isExplicit bool) *rowLock {
 	locks.mutex.Lock()
 	defer locks.mutex.Unlock()
 	isSufficient := func(lock *rowLock) bool { return lock.owner == owner && (lock.isExplicit || !isExplicit) }
@@ -153,7 +153,7 @@ func (locks *lockTable) isLocked(claim *rowLock) bool {
 }
 
 // isOwnedBy reports whether owner has claimed the row.
-func (locks *lockTable) isOwnedBy(id rowID, owner *Ticket) bool {
+func (locks *lockTable) isOwnedBy(id rowID, owner *TransactionLocks) bool {
 	locks.mutex.Lock()
 	defer locks.mutex.Unlock()
 	queue := locks.queues[id]

@@ -13,49 +13,51 @@ type tableLocks struct {
 	isEscalated bool
 }
 
-func (ticket *Ticket) getTableLocks(id table.ID) *tableLocks {
-	for index := range ticket.tables {
-		if ticket.tables[index].id == id {
-			return &ticket.tables[index]
+func (txnLocks *TransactionLocks) getTableLocks(id table.ID) *tableLocks {
+	for index := range txnLocks.tables {
+		if txnLocks.tables[index].id == id {
+			return &txnLocks.tables[index]
 		}
 	}
-	ticket.tables = append(ticket.tables, tableLocks{id: id})
-	return &ticket.tables[len(ticket.tables)-1]
+	txnLocks.tables = append(txnLocks.tables, tableLocks{id: id})
+	return &txnLocks.tables[len(txnLocks.tables)-1]
 }
 
-// AddPassiveLock implements txn.Ticket.
-func (ticket *Ticket) AddPassiveLock(row txn.RowAccess, isShared bool) {
-	ticket.addPassiveLockByID(row.Schema.ID, newRowID(row.Schema.ID, row.Key), isShared)
+// AddPassiveLock implements txn.TransactionLocks.
+func (txnLocks *TransactionLocks) AddPassiveLock(row txn.RowAccess, isShared bool) {
+	txnLocks.addPassiveLockByID(row.Schema.ID, newRowID(row.Schema.ID, row.Key), isShared)
 }
 
-func (ticket *Ticket) addPassiveLockByID(tableID table.ID, id rowID, isShared bool) {
-	if ticket.HasTableLock(tableID) {
+func (txnLocks *TransactionLocks) addPassiveLockByID(tableID table.ID, id rowID, isShared bool) {
+	if txnLocks.HasTableLock(tableID) {
 		return
 	}
-	if lock := ticket.scheduler.locks.addPassiveLock(tableID, id, ticket, !isShared); lock != nil {
-		ticket.addLock(lock)
+	if lock := txnLocks.scheduler.locks.addPassiveLock(tableID, id, txnLocks, !isShared); lock != nil {
+		txnLocks.addLock(lock)
 	}
-	if ticket.getTableLocks(tableID).rowCount > txn.MaxRowLocks {
-		ticket.LockTable(tableID)
+	if txnLocks.getTableLocks(tableID).rowCount > txn.MaxRowLocks {
+		txnLocks.LockTable(tableID)
 	}
 }
 
-// LockTable implements txn.Ticket.
-func (ticket *Ticket) LockTable(id table.ID) {
-	if held := ticket.getTableLocks(id); !held.isEscalated {
+// LockTable implements txn.TransactionLocks.
+func (txnLocks *TransactionLocks) LockTable(id table.ID) {
+	if held := txnLocks.getTableLocks(id); !held.isEscalated {
 		held.isEscalated = true
-		ticket.scheduler.locks.countTableLock(id, 1)
+		txnLocks.scheduler.locks.countTableLock(id, 1)
 	}
 }
 
-// HasTableLock implements txn.Ticket.
-func (ticket *Ticket) HasTableLock(id table.ID) bool { return ticket.getTableLocks(id).isEscalated }
+// HasTableLock implements txn.TransactionLocks.
+func (txnLocks *TransactionLocks) HasTableLock(id table.ID) bool {
+	return txnLocks.getTableLocks(id).isEscalated
+}
 
-func (ticket *Ticket) releaseTableLocks() {
-	for _, held := range ticket.tables {
+func (txnLocks *TransactionLocks) releaseTableLocks() {
+	for _, held := range txnLocks.tables {
 		if held.isEscalated {
-			ticket.scheduler.locks.countTableLock(held.id, -1)
+			txnLocks.scheduler.locks.countTableLock(held.id, -1)
 		}
 	}
-	ticket.tables = nil
+	txnLocks.tables = nil
 }

@@ -58,5 +58,7 @@ func NewScheduler(config Config) *Scheduler {
 	}
 }
 
-// NewTicket implements txn.Scheduler.
-func (scheduler *Scheduler) NewTicket() txn.Ticket { return &Ticket{scheduler: scheduler} }
+// NewTransactionLocks implements txn.Scheduler.
+func (scheduler *Scheduler) NewTransactionLocks() txn.TransactionLocks {
+	return &TransactionLocks{scheduler: scheduler}
+}

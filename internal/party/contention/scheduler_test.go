@@ -81,45 +81,45 @@ func (f *fixture) markRows(lost conflict, rows []txn.RowAccess) {
 }
 
 // readRows runs a plain SELECT in a new transaction, and returns how long it waited.
-func (f *fixture) readRows(rows []txn.RowAccess) (txn.Ticket, time.Duration) {
-	ticket, start := f.NewTicket(), time.Now()
-	if ticket.PlanReads(txn.Progress{}, rows) {
-		require.NoError(f.t, ticket.WaitForReads(f.t.Context()))
-		require.False(f.t, ticket.PlanReads(txn.Progress{}, rows), "a restarted statement waited again")
+func (f *fixture) readRows(rows []txn.RowAccess) (txn.TransactionLocks, time.Duration) {
+	txnLocks, start := f.NewTransactionLocks(), time.Now()
+	if txnLocks.PlanReads(txn.Progress{}, rows) {
+		require.NoError(f.t, txnLocks.WaitForReads(f.t.Context()))
+		require.False(f.t, txnLocks.PlanReads(txn.Progress{}, rows), "a restarted statement waited again")
 	}
-	return ticket, time.Since(start)
+	return txnLocks, time.Since(start)
 }
 
-func (f *fixture) lockRows(request txn.LockRequest) (txn.Ticket, []txn.RowAccess, error) {
-	ticket := f.NewTicket()
-	locked, err := ticket.LockRows(f.t.Context(), txn.Progress{StatementNumber: 1}, request)
-	return ticket, locked, err
+func (f *fixture) lockRows(request txn.LockRequest) (txn.TransactionLocks, []txn.RowAccess, error) {
+	txnLocks := f.NewTransactionLocks()
+	locked, err := txnLocks.LockRows(f.t.Context(), txn.Progress{StatementNumber: 1}, request)
+	return txnLocks, locked, err
 }
 
 // startCommit returns Commit.UsesSlot. The transaction ends after commitLatency.
-func (f *fixture) startCommit(ticket txn.Ticket, writes []txn.RowAccess) bool {
-	request := txn.CommitRequest{Ticket: ticket}
+func (f *fixture) startCommit(txnLocks txn.TransactionLocks, writes []txn.RowAccess) bool {
+	request := txn.CommitRequest{TransactionLocks: txnLocks}
 	for _, write := range writes {
 		request.Writes = append(request.Writes, txn.RowWrite{RowAccess: write})
 	}
 	commit := f.BeginCommit(&request, true)
 	time.AfterFunc(commitLatency, func() {
 		commit.Finish(&txn.CommitResult{Height: 1})
-		ticket.Release()
+		txnLocks.Release()
 	})
 	return commit.UsesSlot
 }
 
 func TestReadWaitsOnlyForAPendingWriteOfItsColumns(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		require.False(t, f.startCommit(f.NewTicket(), f.listRows(stockColumn, 1)))
+		require.False(t, f.startCommit(f.NewTransactionLocks(), f.listRows(stockColumn, 1)))
 		_, waited := f.readRows(f.listRows(priceColumn, 1))
 		require.Zero(t, waited)
 		reader, waited := f.readRows(f.listRows(stockColumn, 1))
 		require.Equal(t, commitLatency, waited)
 
 		reader.Release()
-		f.startCommit(f.NewTicket(), f.listRows(stockColumn, 1))
+		f.startCommit(f.NewTransactionLocks(), f.listRows(stockColumn, 1))
 		_, waited = f.readRows(f.listRows(stockColumn, 1))
 		require.Zero(t, waited, "the statement's last transaction wrote nothing")
 		require.Empty(t, f.leader.requests)
@@ -130,8 +130,8 @@ func TestReadersCommitBetweenWriteSlots(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		price := f.listRows(priceColumn, 1)
 		f.markRows(conflict{}, price)
-		require.True(t, f.startCommit(f.NewTicket(), price))
-		require.False(t, f.startCommit(f.NewTicket(), f.listRows(stockColumn, 1)))
+		require.True(t, f.startCommit(f.NewTransactionLocks(), price))
+		require.False(t, f.startCommit(f.NewTransactionLocks(), f.listRows(stockColumn, 1)))
 		f.window.recordExposure(commitLatency)
 		f.leader.endSlot()
 		time.AfterFunc(50*time.Millisecond, f.leader.endSlot)
@@ -145,7 +145,7 @@ func TestReadersCommitBetweenWriteSlots(t *testing.T) {
 
 		time.Sleep(hotRowLifetime)
 		f.hot.removeExpired(time.Now())
-		require.False(t, f.startCommit(f.NewTicket(), price))
+		require.False(t, f.startCommit(f.NewTransactionLocks(), price))
 	})
 }
 
@@ -182,8 +182,8 @@ func TestHistoryDecidesWhetherAPlainReadTakesLeases(t *testing.T) {
 			writes               []txn.RowAccess
 			expectedRequestCount int
 		}{{stock, 1}, {nil, 2}, {nil, 2}} {
-			ticket, _ := f.readRows(stock)
-			require.False(t, f.startCommit(ticket, step.writes))
+			txnLocks, _ := f.readRows(stock)
+			require.False(t, f.startCommit(txnLocks, step.writes))
 			require.Len(t, f.leader.requests, step.expectedRequestCount)
 			time.Sleep(2 * commitLatency)
 		}
@@ -200,9 +200,9 @@ func TestLocalQueueNeedsNoLeaderAndRefusesTheExcess(t *testing.T) {
 		for range arrivalCount {
 			go func() {
 				start, limit := time.Now(), MaxExpectedWait+3*commitLatency
-				if ticket, _, err := f.lockRows(txn.LockRequest{Rows: stock}); err == nil {
+				if txnLocks, _, err := f.lockRows(txn.LockRequest{Rows: stock}); err == nil {
 					commitCount.Add(1)
-					f.startCommit(ticket, stock)
+					f.startCommit(txnLocks, stock)
 				} else {
 					refusalCount.Add(1)
 					limit = 0
@@ -228,10 +228,10 @@ func TestDeadlockEndsAfterTheHoldTimeout(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		results, start := make(chan error), time.Now()
 		for _, id := range []int64{1, 2} {
-			ticket, _, err := f.lockRows(txn.LockRequest{Rows: f.listRows(stockColumn, id)})
+			txnLocks, _, err := f.lockRows(txn.LockRequest{Rows: f.listRows(stockColumn, id)})
 			require.NoError(t, err)
 			time.AfterFunc(time.Millisecond, func() {
-				_, err := ticket.LockRows(t.Context(), txn.Progress{StatementNumber: 2}, txn.LockRequest{Rows: f.listRows(stockColumn, 3-id)})
+				_, err := txnLocks.LockRows(t.Context(), txn.Progress{StatementNumber: 2}, txn.LockRequest{Rows: f.listRows(stockColumn, 3-id)})
 				results <- err
 			})
 		}
@@ -244,9 +244,9 @@ func TestDeadlockEndsAfterTheHoldTimeout(t *testing.T) {
 func TestSecondRequestOfAStatementReplacesItsLocks(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		rows := f.listRows(stockColumn, 1, 2)
-		ticket, _, err := f.lockRows(txn.LockRequest{Rows: rows[:1]})
+		txnLocks, _, err := f.lockRows(txn.LockRequest{Rows: rows[:1]})
 		require.NoError(t, err)
-		_, err = ticket.LockRows(t.Context(), txn.Progress{StatementNumber: 1}, txn.LockRequest{Rows: rows[1:]})
+		_, err = txnLocks.LockRows(t.Context(), txn.Progress{StatementNumber: 1}, txn.LockRequest{Rows: rows[1:]})
 		require.NoError(t, err)
 		_, actual, err := f.lockRows(txn.LockRequest{Rows: rows, Mode: txn.LockOrSkip, Count: 2})
 		require.NoError(t, err)
@@ -258,13 +258,13 @@ func TestStatementWhoseLocksKeepFailingLeasesNewRows(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		for id := range int64(100) {
 			rows := f.listRows(stockColumn, id)
-			ticket, _, err := f.lockRows(txn.LockRequest{Rows: rows})
+			txnLocks, _, err := f.lockRows(txn.LockRequest{Rows: rows})
 			require.NoError(t, err)
 			if id < 3 {
 				require.Empty(t, f.leader.requests)
-				ticket.(*Ticket).observeOutcome(&proof.Outcome{Code: proof.OutcomeConflict, Table: f.schema.ID, Key: rows[0].Key})
+				txnLocks.(*TransactionLocks).observeOutcome(&proof.Outcome{Code: proof.OutcomeConflict, Table: f.schema.ID, Key: rows[0].Key})
 			}
-			ticket.Release()
+			txnLocks.Release()
 		}
 		require.Len(t, f.leader.requests, leaseCreditPerEvent-2, "leases end when no grant has to wait")
 	})
@@ -316,8 +316,8 @@ func TestReadersDoNotWaitForSlotsThatMostWritersBypass(t *testing.T) {
 		readAndWrite := func() time.Duration {
 			f.leader.endSlot()
 			time.Sleep(45 * time.Millisecond)
-			ticket, waited := f.readRows(prices[:1])
-			require.False(t, f.startCommit(ticket, prices[1:]))
+			txnLocks, waited := f.readRows(prices[:1])
+			require.False(t, f.startCommit(txnLocks, prices[1:]))
 			return waited
 		}
 		require.Positive(t, readAndWrite())
@@ -325,7 +325,7 @@ func TestReadersDoNotWaitForSlotsThatMostWritersBypass(t *testing.T) {
 			require.Zero(t, readAndWrite())
 		}
 		for index := range maxScore {
-			require.Equal(t, index == maxScore-1, f.startCommit(f.NewTicket(), prices[1:]))
+			require.Equal(t, index == maxScore-1, f.startCommit(f.NewTransactionLocks(), prices[1:]))
 		}
 		require.Positive(t, readAndWrite())
 	})
@@ -337,12 +337,12 @@ func TestQueueHeadNeedsOneLeaseWhicheverRowItIs(t *testing.T) {
 		start := time.Now()
 		for _, id := range []int64{1, 3} {
 			request := txn.LockRequest{Rows: f.listRows(stockColumn, id), Selection: []byte("queue")}
-			ticket, _, err := f.lockRows(request)
+			txnLocks, _, err := f.lockRows(request)
 			require.NoError(t, err)
 			request.Rows = f.listRows(stockColumn, id+1)
-			_, err = ticket.LockRows(t.Context(), txn.Progress{StatementNumber: 1}, request)
+			_, err = txnLocks.LockRows(t.Context(), txn.Progress{StatementNumber: 1}, request)
 			require.NoError(t, err)
-			f.startCommit(ticket, request.Rows)
+			f.startCommit(txnLocks, request.Rows)
 		}
 		require.Equal(t, commitLatency, time.Since(start))
 		require.Len(t, f.leader.requests, 2)
@@ -366,7 +366,7 @@ func TestNextWaiterRequestsTheLeaseWhileTheHolderCommits(t *testing.T) {
 		synctest.Wait()
 		require.Len(t, f.leader.requests, 1)
 
-		commit := f.BeginCommit(&txn.CommitRequest{Ticket: holder, Writes: []txn.RowWrite{{RowAccess: request.Rows[0]}}}, true)
+		commit := f.BeginCommit(&txn.CommitRequest{TransactionLocks: holder, Writes: []txn.RowWrite{{RowAccess: request.Rows[0]}}}, true)
 		commit.AnnounceHash(proof.Hash{})
 		synctest.Wait()
 		require.Len(t, f.leader.requests, 2)
@@ -382,7 +382,7 @@ func TestHolderOfAnAwaitedLockDoesNotWaitForASlot(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		price, request := f.listRows(priceColumn, 1), txn.LockRequest{Rows: f.listRows(stockColumn, 2)}
 		f.markRows(conflict{}, price)
-		require.True(t, f.startCommit(f.NewTicket(), price))
+		require.True(t, f.startCommit(f.NewTransactionLocks(), price))
 		holder, _, err := f.lockRows(request)
 		require.NoError(t, err)
 		holderUsesSlot := make(chan bool, 1)

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	maxSubstituteCount = 4096
+	maxFallbackRecordCount = 4096
 	// maxReplayFetches stays below the requests that one peer accepts from a node.
 	maxReplayFetches = 8
 )
@@ -29,7 +29,7 @@ func (partyNode *Node) fetchForReplay(ctx context.Context, record state.SealedRe
 		slices.Reverse(peers)
 		return peers
 	}
-	return client.NewSealedReader(ctx, partyNode.State).FetchSubstitutes(record, recordlog.GroupLength) == nil
+	return client.NewSealedReader(ctx, partyNode.State).FetchFallbackRecords(record, recordlog.GroupLength) == nil
 }
 
 // NewSealedReader returns a reader of State that asks the other verifiers during an outage of the archive.
@@ -37,14 +37,14 @@ func (partyNode *Node) NewSealedReader(ctx context.Context) *statesync.SealedRea
 	return partyNode.getVerifierClient().NewSealedReader(ctx, partyNode.State)
 }
 
-// FetchSubstitutes takes the error of a read of Ledger or State. If that needed sealed data during an outage of the
+// FetchFallbackRecords takes the error of a read of Ledger or State. If that needed sealed data during an outage of the
 // archive and a peer supplies the data, the read can be repeated at once.
-func (partyNode *Node) FetchSubstitutes(ctx context.Context, readErr error) (canRetry bool) {
+func (partyNode *Node) FetchFallbackRecords(ctx context.Context, readErr error) (canRetry bool) {
 	var err error
 	if batch, isBatch := errors.AsType[*ledger.UnavailableError](readErr); isBatch {
-		err = integrity.FetchSubstitutes(ctx, partyNode.runtime, partyNode.Ledger, batch.Height)
+		err = integrity.FetchFallbackRecords(ctx, partyNode.runtime, partyNode.Ledger, batch.Height)
 	} else if record, isRecord := errors.AsType[*state.UnavailableError](readErr); isRecord {
-		err = partyNode.NewSealedReader(ctx).FetchSubstitutes(record.SealedRecord, maxSubstituteCount)
+		err = partyNode.NewSealedReader(ctx).FetchFallbackRecords(record.SealedRecord, maxFallbackRecordCount)
 	} else {
 		return false
 	}

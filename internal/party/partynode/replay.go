@@ -20,7 +20,7 @@ const (
 
 // replayLedger applies every batch above the state's height.
 func (partyNode *Node) replayLedger(ctx context.Context, onApplied func(*proof.Batch, *replay.Result) error) error {
-	partyNode.State.SetSubstituteSource(func(record state.SealedRecord) bool { return partyNode.fetchForReplay(ctx, record) })
+	partyNode.State.SetFallbackSource(func(record state.SealedRecord) bool { return partyNode.fetchForReplay(ctx, record) })
 	replayer, err := replay.New(partyNode.State, partyNode.runtime.Genesis, replay.Options{})
 	if err != nil {
 		return err
@@ -90,7 +90,7 @@ func (partyNode *Node) WaitForBatch(ctx context.Context, height proof.Height) (*
 		if !errors.Is(err, durable.ErrCorrupt) && !errors.Is(err, archive.ErrUnavailable) {
 			return batch, err
 		}
-		if canRetry := partyNode.FetchSubstitutes(ctx, err); canRetry {
+		if canRetry := partyNode.FetchFallbackRecords(ctx, err); canRetry {
 			continue
 		}
 		select {

@@ -105,8 +105,8 @@ func (scan *versionScan) yieldGroup(request state.PatchRequest, patch []byte) (n
 	return scan.next < scan.end, err
 }
 
-// FetchSubstitutes passes the group of record and later ones, up to maxRecordCount records, to state.Store.AddSubstitutes.
-func (reader *SealedReader) FetchSubstitutes(record state.SealedRecord, maxRecordCount uint64) error {
+// FetchFallbackRecords passes the group of record and later ones, up to maxRecordCount records, to state.Store.AddFallbackRecords.
+func (reader *SealedReader) FetchFallbackRecords(record state.SealedRecord, maxRecordCount uint64) error {
 	const maxBytes = 2 << 20
 	request, found := reader.store.FindSealedGroup(record.Table, record.Index)
 	if !found {
@@ -116,7 +116,7 @@ func (reader *SealedReader) FetchSubstitutes(record state.SealedRecord, maxRecor
 		byteCount := 0
 		return state.VisitPatches(peer, request, proof.VersionIndex(request.FirstIndex+maxRecordCount), func(request state.PatchRequest, patch []byte) (bool, error) {
 			byteCount += len(patch)
-			return byteCount < maxBytes, reader.store.AddSubstitutes(request, patch)
+			return byteCount < maxBytes, reader.store.AddFallbackRecords(request, patch)
 		})
 	})
 }

@@ -116,14 +116,14 @@ func (service *logNode) handleResume(content []byte) (any, error) {
 		return nil, errors.New(`"without" must name at least one log node`)
 	}
 	history := service.store.Membership()
-	var survey relay.Survey
+	var checkpoints relay.PeerCheckpoints
 	if !request.AllowDataLoss {
-		survey = relay.SurveyCheckpoints(context.Background(), service.runtime.Endpoint, history.Latest(), history.At(service.store.CheckpointHeight()))
+		checkpoints = relay.QueryCheckpoints(context.Background(), service.runtime.Endpoint, history.Latest(), history.At(service.store.CheckpointHeight()))
 	}
 	err := errors.New("the log node is stopping")
 	service.update(func(core *consensus.Node) {
 		if err = nil; !request.AllowDataLoss {
-			err = checkSavedBatchesRemain(survey, core.FindNewestEntry(request.Without), history.Latest().Quorum())
+			err = checkSavedBatchesRemain(checkpoints, core.FindNewestEntry(request.Without), history.Latest().Quorum())
 		}
 		if err == nil {
 			err = core.ExcludeVoters(request.Without)
@@ -132,16 +132,16 @@ func (service *logNode) handleResume(content []byte) (any, error) {
 	return request, err
 }
 
-// checkSavedBatchesRemain returns an error unless a log that ends with newest has every batch that the surveyed nodes have.
-func checkSavedBatchesRemain(survey relay.Survey, newest consensus.EntryID, quorum int) error {
-	if saved := survey.Highest; saved.Height > newest.Height || saved.Term > newest.Term {
+// checkSavedBatchesRemain returns an error unless a log that ends with newest has every batch that the queried nodes have.
+func checkSavedBatchesRemain(checkpoints relay.PeerCheckpoints, newest consensus.EntryID, quorum int) error {
+	if saved := checkpoints.Highest; saved.Height > newest.Height || saved.Term > newest.Term {
 		return fmt.Errorf("%s has saved batches up to height=%d in term=%d, but the log nodes that have answered end at height=%d in term=%d. "+
 			"Start the other log nodes, or have the parties rebuild the log with `vinterdb proposal create recover-fork`",
-			survey.Holder.Name, saved.Height, saved.Term, newest.Height, newest.Term)
+			checkpoints.Holder.Name, saved.Height, saved.Term, newest.Height, newest.Term)
 	}
-	if survey.PartyCount < quorum {
+	if checkpoints.PartyCount < quorum {
 		return fmt.Errorf("%d parties confirmed that this log has all their batches, expected at least %d. Retry when their nodes run, "+
-			"or pass --allow-data-loss if no waiting log node has an old disk", survey.PartyCount, quorum)
+			"or pass --allow-data-loss if no waiting log node has an old disk", checkpoints.PartyCount, quorum)
 	}
 	return nil
 }

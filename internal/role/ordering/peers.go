@@ -32,7 +32,7 @@ const (
 	// minLargeAppendBytes is the size from which an append can take longer than the interval between heartbeats.
 	minLargeAppendBytes = 256 << 10
 
-	successorSurveyInterval = 3 * time.Second
+	successorQueryInterval = 3 * time.Second
 )
 
 // peerLinks holds the outbound connections to the other log nodes.
@@ -61,10 +61,10 @@ func findPredecessors(runtime *node.Runtime) ([]proof.Node, error) {
 	return nil, nil
 }
 
-// runSuccessorSurveys finds the current log nodes while this one has no leader. An old log may name only retired ones.
-func (service *logNode) runSuccessorSurveys(ctx context.Context) error {
+// runSuccessorQueries finds the current log nodes while this one has no leader. An old log may name only retired ones.
+func (service *logNode) runSuccessorQueries(ctx context.Context) error {
 	for {
-		if err := notify.Sleep(ctx, successorSurveyInterval); err != nil {
+		if err := notify.Sleep(ctx, successorQueryInterval); err != nil {
 			return err
 		}
 		if service.status.Load().Leader != 0 {

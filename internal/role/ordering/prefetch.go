@@ -20,8 +20,8 @@ const (
 	// refillBytes is the amount that is read between two requests to prefetch more.
 	refillBytes         = 1 << 20
 	prefetchIdleTimeout = time.Minute
-	// substituteRetryDelay limits the rate of connections while no peer has a batch either.
-	substituteRetryDelay = time.Second
+	// fallbackRetryDelay limits the rate of connections while no peer has a batch either.
+	fallbackRetryDelay = time.Second
 )
 
 // sealedLedger is the part of payloadLog that a batchPrefetcher uses.
@@ -40,12 +40,12 @@ type batchPrefetcher struct {
 	requests chan proof.Height
 	// consumedBytes counts the cached bytes that were read since the last request.
 	consumedBytes atomic.Int64
-	// fetchSubstitutes is integrity.FetchSubstitutes for store.
-	fetchSubstitutes func(context.Context, proof.Height) error
+	// fetchFallbackRecords is integrity.FetchFallbackRecords for store.
+	fetchFallbackRecords func(context.Context, proof.Height) error
 }
 
-func newBatchPrefetcher(store sealedLedger, fetchSubstitutes func(context.Context, proof.Height) error) *batchPrefetcher {
-	return &batchPrefetcher{store: store, requests: make(chan proof.Height, 1), fetchSubstitutes: fetchSubstitutes}
+func newBatchPrefetcher(store sealedLedger, fetchFallbackRecords func(context.Context, proof.Height) error) *batchPrefetcher {
+	return &batchPrefetcher{store: store, requests: make(chan proof.Height, 1), fetchFallbackRecords: fetchFallbackRecords}
 }
 
 func (prefetcher *batchPrefetcher) ReadEncodedBatch(height proof.Height) ([]byte, error) {
@@ -119,8 +119,8 @@ func (prefetcher *batchPrefetcher) readBatch(ctx context.Context, height proof.H
 		if !isUnavailable {
 			return batch, err
 		}
-		if err := prefetcher.fetchSubstitutes(ctx, unavailable.Height); err != nil {
-			return nil, errors.Join(err, notify.Sleep(ctx, substituteRetryDelay))
+		if err := prefetcher.fetchFallbackRecords(ctx, unavailable.Height); err != nil {
+			return nil, errors.Join(err, notify.Sleep(ctx, fallbackRetryDelay))
 		}
 	}
 }

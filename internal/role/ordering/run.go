@@ -124,7 +124,7 @@ func (service *logNode) serve(ctx context.Context) error {
 		service.links.group.Wait()
 	}()
 	prefetcher := newBatchPrefetcher(service.log, func(ctx context.Context, height proof.Height) error {
-		return integrity.FetchSubstitutes(ctx, service.runtime, service.store, height)
+		return integrity.FetchFallbackRecords(ctx, service.runtime, service.store, height)
 	})
 	if err := service.startCore(prefetcher); err != nil {
 		return err
@@ -140,7 +140,7 @@ func (service *logNode) serve(ctx context.Context) error {
 	group.Go(func() error { return service.runTimer(workContext) })
 	group.Go(func() error { return service.relay.RunOnLogNode(workContext) })
 	group.Go(func() error { return service.runAgreement(workContext) })
-	group.Go(func() error { return service.runSuccessorSurveys(workContext) })
+	group.Go(func() error { return service.runSuccessorQueries(workContext) })
 	group.Go(func() error { return service.runSyncs(workContext) })
 	group.Go(func() error { return service.payloads.RunOnLogNode(workContext) })
 	group.Go(func() error { return prefetcher.run(workContext) })

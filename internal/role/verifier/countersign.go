@@ -35,8 +35,8 @@ type countersigner struct {
 	keys []ed25519.PrivateKey
 	// onPublish is called after new signatures have become durable.
 	onPublish func() error
-	// fetchSubstitutes is partynode.Node.FetchSubstitutes.
-	fetchSubstitutes func(ctx context.Context, readErr error) (canRetry bool)
+	// fetchFallbackRecords is partynode.Node.FetchFallbackRecords.
+	fetchFallbackRecords func(ctx context.Context, readErr error) (canRetry bool)
 
 	// coveredHeight ends the last interval that is either signed durably or not this node's to sign.
 	coveredHeight   atomic.Uint64
@@ -59,7 +59,7 @@ func (signer *countersigner) run(ctx context.Context) error {
 			<-ctx.Done()
 			return ctx.Err()
 		case errors.Is(err, durable.ErrCorrupt) || errors.Is(err, archive.ErrUnavailable):
-			if canRetry := signer.fetchSubstitutes(ctx, err); canRetry {
+			if canRetry := signer.fetchFallbackRecords(ctx, err); canRetry {
 				continue
 			}
 			signer.runtime.Logger.Error("countersigning waits for a repair or for the archive", "error", err)

@@ -105,7 +105,7 @@ func verifySource(ctx context.Context, runtime *node.Runtime, source *partynode.
 	submitter := newSubmitter(runtime)
 	shared := &environment{runtime, source.Ledger, source.State, source.Payloads.Store, source.ForkDetector, signatures, submitter}
 	earlierStatements := new(statementHistory)
-	signer := &countersigner{environment: shared, keyIndex: keyIndex, keys: keys, fetchSubstitutes: source.FetchSubstitutes}
+	signer := &countersigner{environment: shared, keyIndex: keyIndex, keys: keys, fetchFallbackRecords: source.FetchFallbackRecords}
 	onQuorum := func(statement proof.QuorumStatement) {
 		signer.storeOfferBefore(&statement)
 		keyIndex.SetQuorumStatement(statement)

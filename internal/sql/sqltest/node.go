@@ -210,16 +210,18 @@ func (simulated *Node) SubmitAborted(request txn.CommitRequest, _ proof.Outcome)
 // Scheduler implements engine.Node.
 func (simulated *Node) Scheduler() txn.Scheduler { return simulated }
 
-// NewTicket implements txn.Scheduler.
-func (simulated *Node) NewTicket() txn.Ticket { return &ticket{node: simulated} }
+// NewTransactionLocks implements txn.Scheduler.
+func (simulated *Node) NewTransactionLocks() txn.TransactionLocks {
+	return &recordingLocks{node: simulated}
+}
 
-// ticket records lock requests, and grants all of them at once.
-type ticket struct {
+// recordingLocks records lock requests, and grants all of them at once.
+type recordingLocks struct {
 	node                     *Node
 	restartedStatementNumber int
 }
 
-func (issued *ticket) LockRows(_ context.Context, _ txn.Progress, request txn.LockRequest) ([]txn.RowAccess, error) {
+func (issued *recordingLocks) LockRows(_ context.Context, _ txn.Progress, request txn.LockRequest) ([]txn.RowAccess, error) {
 	if beforeLock := issued.node.BeforeLock.Load(); beforeLock != nil {
 		if err := (*beforeLock)(); err != nil {
 			return nil, err
@@ -236,24 +238,24 @@ func (issued *ticket) LockRows(_ context.Context, _ txn.Progress, request txn.Lo
 	return request.Rows, nil
 }
 
-func (issued *ticket) PlanReads(progress txn.Progress, _ []txn.RowAccess) bool {
+func (issued *recordingLocks) PlanReads(progress txn.Progress, _ []txn.RowAccess) bool {
 	needsRestart := issued.node.RestartsStatements && issued.restartedStatementNumber != progress.StatementNumber
 	issued.restartedStatementNumber = progress.StatementNumber
 	return needsRestart
 }
 
-func (issued *ticket) WaitForReads(context.Context) error {
+func (issued *recordingLocks) WaitForReads(context.Context) error {
 	issued.node.ReadWaitCount.Add(1)
 	return nil
 }
 
-func (*ticket) AddPassiveLock(txn.RowAccess, bool) {}
+func (*recordingLocks) AddPassiveLock(txn.RowAccess, bool) {}
 
-func (*ticket) LockTable(table.ID) {}
+func (*recordingLocks) LockTable(table.ID) {}
 
-func (*ticket) HasTableLock(table.ID) bool { return false }
+func (*recordingLocks) HasTableLock(table.ID) bool { return false }
 
-func (*ticket) Release() {}
+func (*recordingLocks) Release() {}
 
 // TakeLockedKeys returns the keys that were passed to LockRows since the last call.
 func (simulated *Node) TakeLockedKeys() (keys [][]byte) {

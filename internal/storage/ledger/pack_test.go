@@ -171,7 +171,7 @@ func TestBatchIsServedAgainAfterItsObjectReturns(t *testing.T) {
 	require.Equal(t, expected, encoded)
 }
 
-func TestSubstitutesReplaceAnUnavailableArchive(t *testing.T) {
+func TestFallbackRecordsReplaceAnUnavailableArchive(t *testing.T) {
 	complete := newCompleteLedger(t, 600)
 	disk := complete.createSealedLedger()
 	require.NoError(t, disk.Rename("/remote", "/unmounted"))
@@ -183,7 +183,7 @@ func TestSubstitutesReplaceAnUnavailableArchive(t *testing.T) {
 		require.Equal(t, expectedHeight, unavailable.Height)
 		batch, err := complete.ReadBatch(unavailable.Height)
 		require.NoError(t, err)
-		store.AddSubstitute(batch)
+		store.AddFallbackRecord(batch)
 	}
 	for _, height := range []proof.Height{100, 500} {
 		_, err := store.ReadHeader(height)

@@ -84,7 +84,7 @@ func (ledger *batchReader) readRecordPrefix(height proof.Height, maxEncodedSize 
 	length := recordOverhead + int(min(entry.encodedSize, maxEncodedSize))
 	record, err := ledger.readRecord(height, entry, length)
 	if errors.Is(err, archive.ErrUnavailable) {
-		return ledger.getSubstitute(height, length, err)
+		return ledger.getFallbackRecord(height, length, err)
 	} else if err != nil {
 		return nil, ledger.describeReadError(height, fmt.Errorf("%s: %w", entry.start, err))
 	}

@@ -33,9 +33,9 @@ type batchReader struct {
 	cache     batchCache
 	witnesses recentWitnesses
 
-	base          atomic.Pointer[base]
-	remoteRecords readthrough.RecordCache
-	substitutes   substitutes
+	base            atomic.Pointer[base]
+	remoteRecords   readthrough.RecordCache
+	fallbackRecords fallbackRecords
 
 	// packed is nil before the first use. packedHeight is a multiple of groupLength.
 	packed       atomic.Pointer[packedFiles]

@@ -198,9 +198,9 @@ func (target *tableStore) reportColdDamage(err error) error {
 	return fmt.Errorf("%w: %s", errObjectDamaged, target.reportReadError(err).Error())
 }
 
-// SetSubstituteSource lets WaitForArchive call fetch, which returns true if it has passed the record to AddSubstitutes.
-func (store *Store) SetSubstituteSource(fetch func(SealedRecord) bool) {
-	store.substituteSource.Store(&fetch)
+// SetFallbackSource lets WaitForArchive call fetch, which returns true if it has passed the record to AddFallbackRecords.
+func (store *Store) SetFallbackSource(fetch func(SealedRecord) bool) {
+	store.fallbackSource.Store(&fetch)
 }
 
 // WaitForArchive is for a reader that cannot fail, such as replay. It returns false unless err wraps archive.ErrUnavailable
@@ -218,7 +218,7 @@ func (store *Store) WaitForArchive(err error) (canRetry bool) {
 		return true
 	}
 	unavailable, isRecord := errors.AsType[*UnavailableError](err)
-	if fetch := store.substituteSource.Load(); isRecord && fetch != nil && (*fetch)(unavailable.SealedRecord) {
+	if fetch := store.fallbackSource.Load(); isRecord && fetch != nil && (*fetch)(unavailable.SealedRecord) {
 		return true
 	}
 	return store.options.Archive.WaitForRetry()

@@ -273,16 +273,16 @@ func TestWriterWaitsForTheArchiveOrAPeer(t *testing.T) {
 	shared.failsReads.Store(true)
 	_, _, err := store.Snapshot().Get(schema.ID, statetest.NewWrite(schema, 5, 0, nil).Key)
 	require.ErrorIs(t, err, archive.ErrUnavailable)
-	store.SetSubstituteSource(func(record state.SealedRecord) bool {
+	store.SetFallbackSource(func(record state.SealedRecord) bool {
 		request, _ := store.FindSealedGroup(record.Table, record.Index)
 		patch, err := complete.ExportPatch(request)
-		return errors.Join(err, store.AddSubstitutes(request, patch)) == nil
+		return errors.Join(err, store.AddFallbackRecords(request, patch)) == nil
 	})
 	update := statetest.NewWrite(schema, 5, 6, nil)
 	require.Equal(t, commitWrites(t, complete, schema, update), commitWrites(t, store.Store, schema, update))
 
 	var waitCount atomic.Int64
-	store.SetSubstituteSource(func(state.SealedRecord) bool {
+	store.SetFallbackSource(func(state.SealedRecord) bool {
 		shared.failsReads.Store(waitCount.Add(1) < 3)
 		return false
 	})

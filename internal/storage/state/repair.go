@@ -52,7 +52,7 @@ func (store *Store) IsRepaired(damage *DamageError) bool {
 		_, err := store.ReadResultLeaf(proof.Height(damage.Index + 1))
 		return err == nil
 	}
-	if damage.source == recordlog.SourceCold { // A read could use a substitute.
+	if damage.source == recordlog.SourceCold { // A read could use a fallback record.
 		return store.Snapshot().getCounts(damage.Table).table.checkObject(uint64(damage.Index), nil) == nil
 	}
 	_, err := store.ReadVersion(damage.Table, damage.Index)

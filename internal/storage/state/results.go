@@ -144,7 +144,7 @@ func (store *Store) readResultRecord(height proof.Height, detail resultDetail) (
 		err = store.checkSealedResult(uint64(height) - 1)
 	}
 	if isArchiveOutage(err) {
-		payload, err = store.getSubstitute(ResultLog, uint64(height)-1, err)
+		payload, err = store.getFallbackRecord(ResultLog, uint64(height)-1, err)
 	}
 	if err == nil {
 		record, err := decodeResultRecord(payload)
@@ -278,7 +278,7 @@ func (tree treeReader) ReadNode(level uint8, index uint64) (proof.Hash, error) {
 	return hash, err
 }
 
-// computeResultNode reads the leaves through readResultRecord, which uses substitutes and reports damage.
+// computeResultNode reads the leaves through readResultRecord, which uses fallback records and reports damage.
 func (store *Store) computeResultNode(level uint8, index uint64) (proof.Hash, error) {
 	leafHashes := make([]proof.Hash, 1<<level)
 	for ordinal := range leafHashes {

@@ -117,9 +117,9 @@ func TestSealedResultsComeFromAPeerThatCannotForgeThem(t *testing.T) {
 	for offset := range 400 { // These include the row counts, which the result tree does not cover.
 		forged := slices.Clone(patch)
 		forged[offset] ^= 1
-		require.ErrorIs(t, store.AddSubstitutes(request, forged), state.ErrUnauthentic)
+		require.ErrorIs(t, store.AddFallbackRecords(request, forged), state.ErrUnauthentic)
 	}
-	require.NoError(t, store.AddSubstitutes(request, patch))
+	require.NoError(t, store.AddFallbackRecords(request, patch))
 	expected, expectedErr := complete.ResultRootAt(100)
 	actual, err := store.ResultRootAt(100)
 	require.NoError(t, errors.Join(expectedErr, err))

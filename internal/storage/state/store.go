@@ -125,9 +125,9 @@ type Store struct {
 	planMutex           sync.Mutex   // Held during the export of a join plan, which can take as much memory as a table's bitmap.
 	offloader           offloader
 	remoteRecords       readthrough.RecordCache
-	substitutes         recent.Cache[SealedRecord]
+	fallbackRecords     recent.Cache[SealedRecord]
 	checkedResultGroups recent.Cache[uint64]
-	substituteSource    atomic.Pointer[func(SealedRecord) bool]
+	fallbackSource      atomic.Pointer[func(SealedRecord) bool]
 
 	// batchMutex is held from Begin to Seal, Commit or Abort. It guards the next three fields.
 	batchMutex                 sync.Mutex

@@ -175,9 +175,9 @@ func (reader *versionReader) readVersion(index uint64) error {
 func (reader *versionReader) recoverFromReadError(index uint64, err error) (payload []byte, _ error) {
 	switch {
 	case isArchiveOutage(err):
-		return reader.table.store.getSubstitute(reader.table.id, index, err)
+		return reader.table.store.getFallbackRecord(reader.table.id, index, err)
 	case isColdDamage(err):
-		return reader.table.store.getSubstitute(reader.table.id, index, reader.table.reportColdDamage(err))
+		return reader.table.store.getFallbackRecord(reader.table.id, index, reader.table.reportColdDamage(err))
 	case !errors.Is(err, recordlog.ErrPruned):
 		return nil, reader.table.reportReadError(err)
 	case reader.cursor.IsCacheOnly:

@@ -53,22 +53,22 @@ func fetchLongestState(ctx context.Context, config nodeconfig.Config, initial *M
 	if err != nil {
 		return nil, err
 	}
-	survey := integrity.SurveyBranches(ctx, endpoint, keyProof, signing)
+	checkpoints := integrity.QueryBranches(ctx, endpoint, keyProof, signing)
 	// While the log runs, a current node can trail the others for this long.
 	waitContext, cancel := context.WithTimeout(ctx, relay.MaxStaleness)
 	defer cancel()
 	for {
 		state, err := FetchMembershipState(ctx, config)
-		if err != nil || state.Head.Height >= max(survey.Highest.Height, survivingHeight) {
+		if err != nil || state.Head.Height >= max(checkpoints.Highest.Height, survivingHeight) {
 			return state, err
 		}
 		if notify.Sleep(waitContext, retryInterval) != nil {
-			if survivingHeight > survey.Highest.Height {
+			if survivingHeight > checkpoints.Highest.Height {
 				return nil, fmt.Errorf("the node's anchor keeps the batches up to height=%d, but this node has them only up to height=%d. "+
 					"Create the proposal on a node that has them, or pass --allow-data-loss to abandon them", survivingHeight, state.Head.Height)
 			}
 			return nil, fmt.Errorf("%s has saved batches up to height=%d, but this node only up to height=%d. Create the proposal on that node, "+
-				"or pass --allow-data-loss to abandon them", survey.Holder.Name, survey.Highest.Height, state.Head.Height)
+				"or pass --allow-data-loss to abandon them", checkpoints.Holder.Name, checkpoints.Highest.Height, state.Head.Height)
 		}
 	}
 }

@@ -54,7 +54,7 @@ type Group struct {
 	startTime           time.Time
 
 	mutex    sync.Mutex
-	gate     gate
+	barrier  replyBarrier
 	slowness slownessDetector
 	// health is the result of the last period.
 	health          health
@@ -79,7 +79,7 @@ func NewGroup(config Config) *Group {
 }
 
 func newUnconnectedGroup(config Config) *Group {
-	group := &Group{config: config, gate: gate{siblings: map[proof.NodeID]*progress{}}, links: map[proof.NodeID]*link{}}
+	group := &Group{config: config, barrier: replyBarrier{siblings: map[proof.NodeID]*progress{}}, links: map[proof.NodeID]*link{}}
 	group.startTime, group.skipTimer = time.Now(), time.NewTimer(0)
 	group.reports.Store(new(reportList))
 	return group
@@ -96,18 +96,18 @@ func (group *Group) SetMembers(replicas []proof.Node, marks map[proof.NodeID]Mar
 
 // setMembersAt requires the mutex.
 func (group *Group) setMembersAt(replicas []proof.Node, marks map[proof.NodeID]Mark, rules format.Rules, now time.Time) {
-	if group.gate.self.mark != Attached && marks[group.config.Self.ID] == Attached {
+	if group.barrier.self.mark != Attached && marks[group.config.Self.ID] == Attached {
 		group.attachmentHeight = group.appliedHeight + 1
 	}
-	group.gate.self.setMark(marks[group.config.Self.ID], now)
+	group.barrier.self.setMark(marks[group.config.Self.ID], now)
 	group.readOnlyMark = SelectReadOnlyMark(rules)
 	replicas = slices.DeleteFunc(slices.Clone(replicas), func(replica proof.Node) bool { return marks[replica.ID] == ReadOnly })
 	for id, existing := range group.links {
 		if !slices.Contains(replicas, existing.peer) {
 			// A removed node gets no more heartbeats, so it serves no unlabeled read after MaxCommitDelay.
-			group.gate.setMark(id, Detached, now)
+			group.barrier.setMark(id, Detached, now)
 			delete(group.links, id)
-			group.gate.reportingSince = time.Time{}
+			group.barrier.reportingSince = time.Time{}
 			group.reports.Store(new(reportList))
 			if existing.stop != nil {
 				existing.stop()
@@ -118,13 +118,13 @@ func (group *Group) setMembersAt(replicas []proof.Node, marks map[proof.NodeID]M
 		if replica.ID == group.config.Self.ID {
 			continue
 		}
-		group.gate.setMark(replica.ID, marks[replica.ID], now)
+		group.barrier.setMark(replica.ID, marks[replica.ID], now)
 		if group.links[replica.ID] == nil {
-			group.links[replica.ID], group.gate.reportingSince = newLink(replica), time.Time{}
+			group.links[replica.ID], group.barrier.reportingSince = newLink(replica), time.Time{}
 		}
 	}
-	if group.gate.reportingSince.IsZero() && len(group.links) >= 2 && rules.SiblingsRequestReports() {
-		group.gate.reportingSince = now
+	if group.barrier.reportingSince.IsZero() && len(group.links) >= 2 && rules.SiblingsRequestReports() {
+		group.barrier.reportingSince = now
 	}
 }
 
@@ -159,19 +159,19 @@ func (group *Group) Hold(height proof.Height, commitCount int, release func()) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	if height == group.attachmentHeight && commitCount == 1 {
-		group.gate.holdAttachment(height, time.Now(), release)
+		group.barrier.holdAttachment(height, time.Now(), release)
 	} else {
-		group.gate.holdBatch(height, time.Now(), release)
+		group.barrier.holdBatch(height, time.Now(), release)
 	}
 	group.releaseDue()
-	if len(group.gate.held) > 0 {
+	if len(group.barrier.held) > 0 {
 		group.changed.Broadcast()
 	}
 }
 
 // releaseDue requires the mutex.
 func (group *Group) releaseDue() {
-	if skipTime := group.gate.releaseDue(time.Now()); skipTime.IsZero() {
+	if skipTime := group.barrier.releaseDue(time.Now()); skipTime.IsZero() {
 		group.skipTimer.Stop()
 	} else {
 		group.skipTimer.Reset(time.Until(skipTime))
@@ -188,9 +188,9 @@ func (group *Group) WaitForRelease(ctx context.Context, height proof.Height) err
 		group.mutex.Lock()
 		now := time.Now()
 		if now.Sub(start) > MaxCommitDelay {
-			group.gate.expiredHeight = max(group.gate.expiredHeight, appliedHeight)
+			group.barrier.expiredHeight = max(group.barrier.expiredHeight, appliedHeight)
 		}
-		isDue := group.gate.isDue(heldBatch{height: height, appliedTime: start}, now)
+		isDue := group.barrier.isDue(heldBatch{height: height, appliedTime: start}, now)
 		group.mutex.Unlock()
 		if isDue {
 			return nil
@@ -227,7 +227,7 @@ func (group *Group) Run(ctx context.Context) error {
 		group.releaseDue()
 		isMarkPending := group.writeDueMarks(isCaughtUp, writeMark)
 		var tick <-chan time.Time
-		if len(group.gate.held) > 0 || isMarkPending {
+		if len(group.barrier.held) > 0 || isMarkPending {
 			tick, changed = time.After(pollInterval), nil
 		}
 		group.mutex.Unlock()
@@ -243,21 +243,21 @@ func (group *Group) Run(ctx context.Context) error {
 
 // deleteFormerSiblings deletes the removed and the read-only nodes for which no commit waits any more. It requires the mutex.
 func (group *Group) deleteFormerSiblings(now time.Time) {
-	maps.DeleteFunc(group.gate.siblings, func(id proof.NodeID, sibling *progress) bool {
+	maps.DeleteFunc(group.barrier.siblings, func(id proof.NodeID, sibling *progress) bool {
 		return group.links[id] == nil && sibling.isExempt(now)
 	})
 }
 
 // writeDueMarks reports whether this node's own mark may need a write without any further event. It requires the mutex.
 func (group *Group) writeDueMarks(isCaughtUp bool, writeMark func(proof.NodeID, Mark, time.Duration)) (isMarkPending bool) {
-	self, ownMark := group.config.Self.ID, group.gate.self.mark
+	self, ownMark := group.config.Self.ID, group.barrier.self.mark
 	if group.config.IsReadOnly { // It marks no sibling, because none acknowledges its commits.
 		if ownMark != group.readOnlyMark && isCaughtUp {
 			writeMark(self, group.readOnlyMark, attachInterval)
 		}
 		return ownMark != group.readOnlyMark
 	}
-	for _, node := range group.gate.listLateSiblings(time.Now()) {
+	for _, node := range group.barrier.listLateSiblings(time.Now()) {
 		writeMark(node, Detached, MaxCommitDelay)
 	}
 	needsDetachment := group.GetWithdrawal() >= LeftCommitPath
@@ -271,7 +271,7 @@ func (group *Group) writeDueMarks(isCaughtUp bool, writeMark func(proof.NodeID, 
 
 func (group *Group) getAttachInterval() time.Duration {
 	for id, sibling := range group.links {
-		if !sibling.isConnected && group.gate.siblings[id].mark == Attached {
+		if !sibling.isConnected && group.barrier.siblings[id].mark == Attached {
 			return disconnectedAttachInterval
 		}
 	}

@@ -30,7 +30,7 @@ func TestAttachmentsAloneDetachNoUnreachableSibling(t *testing.T) {
 		if commitCount > 0 {
 			group.Hold(height, commitCount, func() {})
 		}
-		return group.gate.listLateSiblings(time.Now().Add(time.Minute))
+		return group.barrier.listLateSiblings(time.Now().Add(time.Minute))
 	}
 	require.NotEmpty(t, applyBatch(Attached, Attached, 1), "after a client's commit")
 	require.Empty(t, applyBatch(Detached, Detached, 1))
@@ -44,9 +44,9 @@ func TestReadOnlySiblingDelaysNoCommitAndKeepsTheReports(t *testing.T) {
 	nodes := []proof.Node{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}
 	group, marks := newUnconnectedGroup(Config{Self: nodes[0]}), map[proof.NodeID]Mark{4: ReadOnly}
 	group.SetMembers(nodes, marks, format.NewRules(4))
-	group.gate.acknowledge(2, 1)
-	require.True(t, group.gate.canSkipSibling(1, time.Now().Add(2*MaxCommitDelay)))
-	group.gate.acknowledge(3, 1)
+	group.barrier.acknowledge(2, 1)
+	require.True(t, group.barrier.canSkipSibling(1, time.Now().Add(2*MaxCommitDelay)))
+	group.barrier.acknowledge(3, 1)
 	isReleased := false
 	group.Hold(1, 1, func() { isReleased = true })
 	require.True(t, isReleased)
@@ -61,7 +61,7 @@ func TestReadOnlySiblingDelaysNoCommitAndKeepsTheReports(t *testing.T) {
 	group.SetMembers(nodes, marks, format.NewRules(4))
 	group.addReport(formerLink, report{0, now, now})
 	require.False(t, group.HasReport(0, now, now))
-	require.False(t, group.gate.canSkipSibling(1, now.Add(2*MaxCommitDelay)))
+	require.False(t, group.barrier.canSkipSibling(1, now.Add(2*MaxCommitDelay)))
 }
 
 func TestReadOnlyNodeWritesOnlyItsOwnMark(t *testing.T) {
@@ -70,7 +70,7 @@ func TestReadOnlyNodeWritesOnlyItsOwnMark(t *testing.T) {
 		group, marks := newUnconnectedGroup(Config{Self: nodes[0], IsReadOnly: true}), map[proof.NodeID]Mark{}
 		writeMark := func(node proof.NodeID, mark Mark, _ time.Duration) { marks[node] = mark }
 		group.SetMembers(nodes, marks, format.NewRules(version))
-		group.gate.holdBatch(1, time.Now().Add(-time.Minute), func() {})
+		group.barrier.holdBatch(1, time.Now().Add(-time.Minute), func() {})
 		require.True(t, group.writeDueMarks(true, writeMark))
 		group.SetMembers(nodes, marks, format.NewRules(version))
 		require.False(t, group.writeDueMarks(true, writeMark))

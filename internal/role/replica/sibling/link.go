@@ -61,7 +61,7 @@ func (group *Group) setConnected(sibling *link, isConnected bool) {
 	group.mutex.Lock()
 	defer group.mutex.Unlock()
 	sibling.isConnected = isConnected
-	if state := group.gate.siblings[sibling.peer.ID]; state != nil {
+	if state := group.barrier.siblings[sibling.peer.ID]; state != nil {
 		state.hasLostConnection = !isConnected
 	}
 }
@@ -193,7 +193,7 @@ func (group *Group) receiveHeight(conn *transport.Conn) (kind byte, _ proof.Heig
 	if sibling := group.links[conn.Peer().ID]; sibling != nil && kind == frameHealth {
 		sibling.health, sibling.remainingPeriodCount = received, healthPeriodCount
 	}
-	group.gate.acknowledge(conn.Peer().ID, height)
+	group.barrier.acknowledge(conn.Peer().ID, height)
 	group.releaseDue()
 	return kind, height, nil
 }

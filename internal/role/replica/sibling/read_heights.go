@@ -52,7 +52,7 @@ func (group *Group) HasReadHeight(readStart time.Time) bool {
 	if !group.readHeightRequestTime.After(readStart) {
 		group.readHeightRequestTime = time.Now()
 		for id, sibling := range group.links {
-			if group.gate.siblings[id].mark == Attached {
+			if group.barrier.siblings[id].mark == Attached {
 				sendSignal(sibling.readHeightDue)
 			}
 		}

@@ -47,20 +47,20 @@ func countMissedWritesWithReadOnlyNodes(seed uint64, treatsReadOnlyAsDetached bo
 		case step <= 3 && writer.appliedHeight < newestHeight:
 			applyNextBatch(writer)
 			height := writer.appliedHeight
-			writer.gate.holdBatch(height, now, func() { answeredHeight = height })
+			writer.barrier.holdBatch(height, now, func() { answeredHeight = height })
 		case step <= 6:
 			for range min(newestHeight-group.appliedHeight, proof.Height(random.IntN(4))) {
 				applyNextBatch(group)
 			}
 		case step <= 11:
-			writer.gate.acknowledge(id, group.appliedHeight)
+			writer.barrier.acknowledge(id, group.appliedHeight)
 		default:
 			if sender := group.links[proof.NodeID(random.IntN(len(nodes)))]; sender != nil {
 				group.addReport(sender, report{groups[sender.peer.ID].appliedHeight, now, now})
 			}
 		}
 		writer.deleteFormerSiblings(now)
-		writer.gate.releaseDue(now)
+		writer.barrier.releaseDue(now)
 
 		height, marks, confirmedTime := group.appliedHeight, ledger[group.appliedHeight].marks, now
 		if height < newestHeight {

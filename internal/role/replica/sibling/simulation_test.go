@@ -10,8 +10,8 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-func newReportingGate(now time.Time) *gate {
-	writer := &gate{siblings: map[proof.NodeID]*progress{}, reportingSince: now}
+func newReportingBarrier(now time.Time) *replyBarrier {
+	writer := &replyBarrier{siblings: map[proof.NodeID]*progress{}, reportingSince: now}
 	writer.self.setMark(Attached, now)
 	writer.setMark(reader, Attached, now)
 	writer.setMark(reader+1, Attached, now)
@@ -29,7 +29,7 @@ func countMissedWrites(seed uint64, defects readerDefects) (readCount, missedCou
 		marks          [3]Mark
 	}
 	random, now := rand.New(rand.NewPCG(seed, 0)), time.Unix(1000, 0)
-	ledger, writer := []batch{{}}, newReportingGate(now)
+	ledger, writer := []batch{{}}, newReportingBarrier(now)
 	var heights [3]proof.Height
 	var reports [3]reportList
 	var answeredHeight proof.Height

@@ -117,7 +117,7 @@ func TestOwnPausesDoNotOutdateASiblingsHealth(t *testing.T) {
 	group := newUnconnectedGroup(Config{Logger: slog.New(slog.DiscardHandler)})
 	sibling := newLink(proof.Node{ID: 1})
 	sibling.isConnected, sibling.isCurrentRelease, sibling.health, sibling.remainingPeriodCount = true, true, healthySibling, healthPeriodCount
-	group.links[1], group.gate.siblings[1] = sibling, &progress{}
+	group.links[1], group.barrier.siblings[1] = sibling, &progress{}
 	runPeriods := func(count int, timerDelay time.Duration) Withdrawal {
 		for range count {
 			group.slowness.addSample(minPeriodDuration+timerDelay, timerDelay, Load{})

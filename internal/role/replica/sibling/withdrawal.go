@@ -107,7 +107,7 @@ func (group *Group) watchSlowness(ctx context.Context) {
 func (group *Group) summarizeSiblings() siblingSummary {
 	summary := siblingSummary{health: health{delay: maxPeriodDelay, queueDelay: maxPeriodDelay}}
 	for id, sibling := range group.links {
-		if !sibling.isConnected || group.gate.siblings[id].mark != Attached {
+		if !sibling.isConnected || group.barrier.siblings[id].mark != Attached {
 			continue
 		}
 		summary.attachedCount++

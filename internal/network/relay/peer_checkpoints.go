@@ -10,10 +10,10 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const surveyTimeout = maxPollDuration + 3*time.Second
+const checkpointQueryTimeout = maxPollDuration + 3*time.Second
 
-// Survey is what the reachable nodes have of the log.
-type Survey struct {
+// PeerCheckpoints is what the reachable nodes have of the log.
+type PeerCheckpoints struct {
 	// Highest is the highest authentic checkpoint, or the zero value, and Holder a node that has it.
 	Highest proof.LogHead
 	Holder  proof.Node
@@ -22,16 +22,16 @@ type Survey struct {
 }
 
 // AddHead takes the head of an authentic checkpoint of holder, or nil.
-func (survey *Survey) AddHead(holder proof.Node, head *proof.LogHead) {
-	if head != nil && head.Height > survey.Highest.Height {
-		survey.Highest, survey.Holder = *head, holder
+func (checkpoints *PeerCheckpoints) AddHead(holder proof.Node, head *proof.LogHead) {
+	if head != nil && head.Height > checkpoints.Highest.Height {
+		checkpoints.Highest, checkpoints.Holder = *head, holder
 	}
 }
 
-// SurveyCheckpoints asks every node of the endpoint's membership for its checkpoint. A checkpoint is authentic if the
+// QueryCheckpoints asks every node of the endpoint's membership for its checkpoint. A checkpoint is authentic if the
 // log keys of one of memberships signed it, so no party can overstate its height.
-func SurveyCheckpoints(ctx context.Context, endpoint *transport.Endpoint, memberships ...*proof.Membership) (survey Survey) {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+func QueryCheckpoints(ctx context.Context, endpoint *transport.Endpoint, memberships ...*proof.Membership) (checkpoints PeerCheckpoints) {
+	ctx, cancel := context.WithTimeout(ctx, checkpointQueryTimeout)
 	defer cancel()
 	type reply struct {
 		head           *proof.LogHead
@@ -49,10 +49,10 @@ func SurveyCheckpoints(ctx context.Context, endpoint *transport.Endpoint, member
 		if replies[index].hasExpectedKey && peer.Role != proof.RoleLog {
 			parties[peer.Party] = true
 		}
-		survey.AddHead(peer, replies[index].head)
+		checkpoints.AddHead(peer, replies[index].head)
 	}
-	survey.PartyCount = len(parties)
-	return survey
+	checkpoints.PartyCount = len(parties)
+	return checkpoints
 }
 
 func fetchCheckpoint(ctx context.Context, endpoint *transport.Endpoint, peer proof.Node) (_ *proof.Checkpoint, hasExpectedKey bool, _ error) {
@@ -67,7 +67,7 @@ func fetchCheckpoint(ctx context.Context, endpoint *transport.Endpoint, peer pro
 		if err := conn.Send(framePoll, poll{prefix: unknownPrefix}.encode()); err != nil {
 			return err
 		}
-		kind, payload, err := conn.Receive(surveyTimeout)
+		kind, payload, err := conn.Receive(checkpointQueryTimeout)
 		if err != nil {
 			return err
 		}

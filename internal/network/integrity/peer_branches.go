@@ -11,15 +11,15 @@ import (
 	"github.com/vinterhall/vinterdb/proof/canon"
 )
 
-// SurveyBranches is relay.SurveyCheckpoints that also finds the highest checkpoint of nodes that lack the endpoint's
+// QueryBranches is relay.QueryCheckpoints that also finds the highest checkpoint of nodes that lack the endpoint's
 // key, which keyProof proves. A checkpoint counts if the log nodes of signing, or successors that its quorum approved, signed it.
-func SurveyBranches(ctx context.Context, endpoint *transport.Endpoint, keyProof proof.KeyChanges, signing *proof.Membership) relay.Survey {
+func QueryBranches(ctx context.Context, endpoint *transport.Endpoint, keyProof proof.KeyChanges, signing *proof.Membership) relay.PeerCheckpoints {
 	comparisonContext, cancel := context.WithTimeout(ctx, 2*roundTimeout)
 	defer cancel()
-	var survey relay.Survey
+	var checkpoints relay.PeerCheckpoints
 	var plainQuery sync.WaitGroup
 	// A log node that needs a tunnel answers only this query.
-	plainQuery.Go(func() { survey = relay.SurveyCheckpoints(ctx, endpoint, signing) })
+	plainQuery.Go(func() { checkpoints = relay.QueryCheckpoints(ctx, endpoint, signing) })
 	peers := slices.Collect(endpoint.Membership().Nodes())
 	heads := transport.QueryPeers(peers, func(peer proof.Node) *proof.LogHead {
 		checkpoint, err := fetchCheckpointProof(comparisonContext, endpoint, peer, keyProof)
@@ -33,9 +33,9 @@ func SurveyBranches(ctx context.Context, endpoint *transport.Endpoint, keyProof 
 	})
 	plainQuery.Wait()
 	for index, peer := range peers {
-		survey.AddHead(peer, heads[index])
+		checkpoints.AddHead(peer, heads[index])
 	}
-	return survey
+	return checkpoints
 }
 
 // fetchCheckpointProof runs the first two rounds of a comparison as a node without a ledger. The checkpoint is unverified.

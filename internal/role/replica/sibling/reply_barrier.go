@@ -116,8 +116,8 @@ type heldBatch struct {
 	skipTime time.Time
 }
 
-// gate holds commit replies back. It does no I/O and is not safe for concurrent use.
-type gate struct {
+// replyBarrier holds commit replies back. It does no I/O and is not safe for concurrent use.
+type replyBarrier struct {
 	self     progress
 	siblings map[proof.NodeID]*progress
 	// reportingSince is when this node learned that the current siblings ask for reports, or zero if they do not.
@@ -128,28 +128,28 @@ type gate struct {
 }
 
 // setMark records a sibling's mark at the newest applied height, and adds an unknown sibling.
-func (g *gate) setMark(node proof.NodeID, mark Mark, now time.Time) {
-	if g.siblings[node] == nil {
-		g.siblings[node] = &progress{}
+func (barrier *replyBarrier) setMark(node proof.NodeID, mark Mark, now time.Time) {
+	if barrier.siblings[node] == nil {
+		barrier.siblings[node] = &progress{}
 	}
-	g.siblings[node].setMark(mark, now)
+	barrier.siblings[node].setMark(mark, now)
 }
 
-func (g *gate) acknowledge(node proof.NodeID, height proof.Height) {
-	if sibling := g.siblings[node]; sibling != nil {
+func (barrier *replyBarrier) acknowledge(node proof.NodeID, height proof.Height) {
+	if sibling := barrier.siblings[node]; sibling != nil {
 		sibling.acknowledgedHeight = max(sibling.acknowledgedHeight, height)
 	}
 }
 
 // holdAttachment is holdBatch for a batch in which the node has only its own Attached mark. That makes no sibling
 // late, or two nodes that cannot reach each other would detach each other forever.
-func (g *gate) holdAttachment(height proof.Height, now time.Time, release func()) {
-	g.held = append(g.held, heldBatch{height: height, appliedTime: now, release: release})
+func (barrier *replyBarrier) holdAttachment(height proof.Height, now time.Time, release func()) {
+	barrier.held = append(barrier.held, heldBatch{height: height, appliedTime: now, release: release})
 }
 
-func (g *gate) holdBatch(height proof.Height, now time.Time, release func()) {
-	g.holdAttachment(height, now, release)
-	for _, sibling := range g.siblings {
+func (barrier *replyBarrier) holdBatch(height proof.Height, now time.Time, release func()) {
+	barrier.holdAttachment(height, now, release)
+	for _, sibling := range barrier.siblings {
 		if sibling.acknowledgedHeight >= sibling.awaitedHeight {
 			sibling.awaitedHeight, sibling.awaitedSince = height, now
 		}
@@ -157,33 +157,33 @@ func (g *gate) holdBatch(height proof.Height, now time.Time, release func()) {
 }
 
 // releaseDue releases every batch that may be answered at now. It returns the skipTime of the next one.
-func (g *gate) releaseDue(now time.Time) (skipTime time.Time) {
-	for index := range g.held {
-		if batch := &g.held[index]; batch.skipTime.IsZero() {
-			if !g.canSkipSibling(batch.height, now) {
+func (barrier *replyBarrier) releaseDue(now time.Time) (skipTime time.Time) {
+	for index := range barrier.held {
+		if batch := &barrier.held[index]; batch.skipTime.IsZero() {
+			if !barrier.canSkipSibling(batch.height, now) {
 				break
 			}
 			batch.skipTime = now.Add(skipDelay)
 		}
 	}
-	for len(g.held) > 0 {
-		if !g.isDue(g.held[0], now) {
-			return g.held[0].skipTime
+	for len(barrier.held) > 0 {
+		if !barrier.isDue(barrier.held[0], now) {
+			return barrier.held[0].skipTime
 		}
-		g.held[0].release()
-		g.held[0] = heldBatch{}
-		g.held = g.held[1:]
+		barrier.held[0].release()
+		barrier.held[0] = heldBatch{}
+		barrier.held = barrier.held[1:]
 	}
 	return time.Time{}
 }
 
 // canSkipSibling reports whether all nodes but one know height, and that one would ask them.
-func (g *gate) canSkipSibling(height proof.Height, now time.Time) bool {
-	if g.reportingSince.IsZero() || now.Sub(g.reportingSince) <= MaxCommitDelay || !g.self.isKnownAsAttached(now) {
+func (barrier *replyBarrier) canSkipSibling(height proof.Height, now time.Time) bool {
+	if barrier.reportingSince.IsZero() || now.Sub(barrier.reportingSince) <= MaxCommitDelay || !barrier.self.isKnownAsAttached(now) {
 		return false
 	}
 	missingCount := 0
-	for _, sibling := range g.siblings {
+	for _, sibling := range barrier.siblings {
 		if sibling.acknowledgedHeight < height || !sibling.isKnownAsAttached(now) {
 			missingCount++
 		}
@@ -191,10 +191,10 @@ func (g *gate) canSkipSibling(height proof.Height, now time.Time) bool {
 	return missingCount <= 1
 }
 
-func (g *gate) isDue(batch heldBatch, now time.Time) bool {
-	for _, sibling := range g.siblings {
+func (barrier *replyBarrier) isDue(batch heldBatch, now time.Time) bool {
+	for _, sibling := range barrier.siblings {
 		if sibling.acknowledgedHeight < batch.height && !sibling.isExempt(now) {
-			return batch.height <= g.expiredHeight || now.Sub(batch.appliedTime) > MaxCommitDelay || !batch.skipTime.IsZero() && !now.Before(batch.skipTime)
+			return batch.height <= barrier.expiredHeight || now.Sub(batch.appliedTime) > MaxCommitDelay || !batch.skipTime.IsZero() && !now.Before(batch.skipTime)
 		}
 	}
 	return true
@@ -205,8 +205,8 @@ func (node *progress) isExempt(now time.Time) bool {
 }
 
 // listLateSiblings returns the attached siblings that have owed an acknowledgement for too long.
-func (g *gate) listLateSiblings(now time.Time) (late []proof.NodeID) {
-	for node, sibling := range g.siblings {
+func (barrier *replyBarrier) listLateSiblings(now time.Time) (late []proof.NodeID) {
+	for node, sibling := range barrier.siblings {
 		delay := now.Sub(sibling.awaitedSince)
 		hasTimedOut := delay >= lateTimeout || sibling.hasLostConnection && delay >= disconnectedLateTimeout
 		if sibling.mark == Attached && sibling.acknowledgedHeight < sibling.awaitedHeight && hasTimedOut {

@@ -15,7 +15,7 @@ const reader proof.NodeID = 2
 func TestOnlyAnAttachedSiblingKeepsDelayingCommits(t *testing.T) {
 	start := time.Unix(1000, 0)
 	for mark, expected := range map[Mark][2]bool{Attached: {false, false}, Detached: {false, true}, Stopped: {true, true}} {
-		writer := gate{siblings: map[proof.NodeID]*progress{}}
+		writer := replyBarrier{siblings: map[proof.NodeID]*progress{}}
 		writer.setMark(reader, mark, start)
 		var actual [2]bool
 		for index, now := range []time.Time{start, start.Add(MaxCommitDelay + 1)} {
@@ -31,7 +31,7 @@ func TestOnlyAnAttachedSiblingKeepsDelayingCommits(t *testing.T) {
 
 func TestEarlierCommitIsReleasedByAnAcknowledgementOrAfterMaxCommitDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		group := &Group{appliedHeight: 9, gate: gate{siblings: map[proof.NodeID]*progress{reader: {acknowledgedHeight: 5}}}}
+		group := &Group{appliedHeight: 9, barrier: replyBarrier{siblings: map[proof.NodeID]*progress{reader: {acknowledgedHeight: 5}}}}
 		measureWait := func(height proof.Height) time.Duration {
 			start := time.Now()
 			require.NoError(t, group.WaitForRelease(t.Context(), height))
@@ -47,7 +47,7 @@ func TestEarlierCommitIsReleasedByAnAcknowledgementOrAfterMaxCommitDelay(t *test
 
 func TestSiblingWithAClosedConnectionIsLateSooner(t *testing.T) {
 	start := time.Unix(1000, 0)
-	writer := gate{siblings: map[proof.NodeID]*progress{reader: {hasLostConnection: true}, reader + 1: {}}}
+	writer := replyBarrier{siblings: map[proof.NodeID]*progress{reader: {hasLostConnection: true}, reader + 1: {}}}
 	writer.holdBatch(1, start, nil)
 	require.Empty(t, writer.listLateSiblings(start))
 	require.Equal(t, []proof.NodeID{reader}, writer.listLateSiblings(start.Add(disconnectedLateTimeout)))
@@ -56,7 +56,7 @@ func TestSiblingWithAClosedConnectionIsLateSooner(t *testing.T) {
 func TestOneSilentSiblingDelaysCommitsOnlyByTheReportLifetime(t *testing.T) {
 	const witness = reader + 1
 	now := time.Unix(1000, 0)
-	writer := newReportingGate(now)
+	writer := newReportingBarrier(now)
 	now = now.Add(2 * MaxCommitDelay)
 	for height, mark := range []Mark{Attached, Detached} {
 		isReleased := false

@@ -23,8 +23,8 @@ const (
 	maxTrackedReads = 1024
 )
 
-// Ticket implements txn.Ticket. It is not safe for concurrent use.
-type Ticket struct {
+// TransactionLocks implements txn.TransactionLocks. It is not safe for concurrent use.
+type TransactionLocks struct {
 	scheduler *Scheduler
 	// reads are those that were locked, contended or about to be overwritten. The ones from plannedIndex on are the running statement's.
 	reads        []trackedRead
@@ -41,7 +41,7 @@ type Ticket struct {
 	hasCommit, hasFailed bool
 }
 
-// statementStart is the state of a ticket before its last FOR UPDATE.
+// statementStart is the state of a TransactionLocks before its last FOR UPDATE.
 type statementStart struct {
 	statementNumber, readCount, lockCount, leaseCount int
 	locksSelection                                    bool
@@ -59,49 +59,49 @@ type trackedRead struct {
 	isSelection, isInSelection bool
 }
 
-// PlanReads implements txn.Ticket.
-func (ticket *Ticket) PlanReads(progress txn.Progress, reads []txn.RowAccess) bool {
+// PlanReads implements txn.TransactionLocks.
+func (txnLocks *TransactionLocks) PlanReads(progress txn.Progress, reads []txn.RowAccess) bool {
 	needsWindow := false
-	for _, read := range ticket.planReads(progress, reads, false) {
+	for _, read := range txnLocks.planReads(progress, reads, false) {
 		if read.needsLock || read.pendingCommit != nil {
 			return true
 		}
 		needsWindow = needsWindow || read.needsWindow
 	}
-	if needsWindow && ticket.scheduler.window.isOpen(progress.Height) {
-		ticket.windowTime = time.Now()
+	if needsWindow && txnLocks.scheduler.window.isOpen(progress.Height) {
+		txnLocks.windowTime = time.Now()
 		return false
 	}
 	return needsWindow
 }
 
-func (ticket *Ticket) planReads(progress txn.Progress, reads []txn.RowAccess, isLocking bool) []trackedRead {
-	scheduler := ticket.scheduler
-	ticket.plannedIndex = len(ticket.reads)
+func (txnLocks *TransactionLocks) planReads(progress txn.Progress, reads []txn.RowAccess, isLocking bool) []trackedRead {
+	scheduler := txnLocks.scheduler
+	txnLocks.plannedIndex = len(txnLocks.reads)
 	for _, access := range reads {
 		access.Columns = normalizeColumns(access.Schema, access.Columns)
 		read := trackedRead{RowAccess: access, id: newRowID(access.Schema.ID, access.Key), isLocking: isLocking}
 		hot := scheduler.hot.getRow(read.id)
 		read.pendingCommit = scheduler.pending.findNewest(read.id, read.Columns)
 		isContended := read.pendingCommit != nil || hot.lostColumns.Intersects(read.Columns)
-		if !isLocking && !isContended || len(ticket.reads) == maxTrackedReads || ticket.hasPlanned(&read, isLocking) {
+		if !isLocking && !isContended || len(txnLocks.reads) == maxTrackedReads || txnLocks.hasPlanned(&read, isLocking) {
 			continue
 		}
 		read.history = scheduler.history.getEntry(access.Schema.ID, read.Columns, progress.StatementNumber, isLocking)
-		ticket.chooseWaits(&read, &hot, isLocking)
-		ticket.reads = append(ticket.reads, read)
+		txnLocks.chooseWaits(&read, &hot, isLocking)
+		txnLocks.reads = append(txnLocks.reads, read)
 	}
-	return ticket.reads[ticket.plannedIndex:]
+	return txnLocks.reads[txnLocks.plannedIndex:]
 }
 
 // hasPlanned reports whether the transaction has read the columns before. To wait now would only expose that read for longer.
-func (ticket *Ticket) hasPlanned(read *trackedRead, isLocking bool) bool {
-	return ticket.hasClaimed(read.id) || slices.ContainsFunc(ticket.reads, func(earlier trackedRead) bool {
+func (txnLocks *TransactionLocks) hasPlanned(read *trackedRead, isLocking bool) bool {
+	return txnLocks.hasClaimed(read.id) || slices.ContainsFunc(txnLocks.reads, func(earlier trackedRead) bool {
 		return earlier.id == read.id && earlier.Columns.Intersects(read.Columns) && (earlier.needsLock || !isLocking)
 	})
 }
 
-func (ticket *Ticket) chooseWaits(read *trackedRead, hot *hotRow, isLocking bool) {
+func (txnLocks *TransactionLocks) chooseWaits(read *trackedRead, hot *hotRow, isLocking bool) {
 	if !isLocking && read.history.commitScore.Load() < 0 {
 		read.pendingCommit = nil // A transaction without writes cannot conflict.
 		return
@@ -111,41 +111,41 @@ func (ticket *Ticket) chooseWaits(read *trackedRead, hot *hotRow, isLocking bool
 	read.needsLock = isLocking && score >= 0 || isModified && (score > 0 || score == 0 && !isObserved)
 	// A round trip under a lock also delays that lock's waiters, so it takes more than one conflict to justify it.
 	read.requiredLeaseCredit = 1
-	if slices.ContainsFunc(ticket.locks, (*rowLock).hasColumns) {
+	if slices.ContainsFunc(txnLocks.locks, (*rowLock).hasColumns) {
 		read.requiredLeaseCredit += leaseCreditPerEvent
 	}
 	if hot.hasSlotWriters && hot.lostColumns.Intersects(read.Columns) || isObserved && !read.needsLock {
-		ticket.hasExposedRead = true
-		read.needsWindow = ticket.windowTime.IsZero() && ticket.scheduler.slots.usesSlots(read.Schema.ID)
+		txnLocks.hasExposedRead = true
+		read.needsWindow = txnLocks.windowTime.IsZero() && txnLocks.scheduler.slots.usesSlots(read.Schema.ID)
 	}
 }
 
-// LockRows implements txn.Ticket.
-func (ticket *Ticket) LockRows(ctx context.Context, progress txn.Progress, request txn.LockRequest) ([]txn.RowAccess, error) {
+// LockRows implements txn.TransactionLocks.
+func (txnLocks *TransactionLocks) LockRows(ctx context.Context, progress txn.Progress, request txn.LockRequest) ([]txn.RowAccess, error) {
 	if request.Mode != txn.LockOrWait {
-		return ticket.claimRows(ctx, progress, request)
+		return txnLocks.claimRows(ctx, progress, request)
 	}
 	// A further request of one statement replaces the previous one.
-	if start := ticket.lockingStart; start.statementNumber == progress.StatementNumber {
-		ticket.releaseFrom(start.lockCount, start.leaseCount)
-		ticket.reads = ticket.reads[:start.readCount]
+	if start := txnLocks.lockingStart; start.statementNumber == progress.StatementNumber {
+		txnLocks.releaseFrom(start.lockCount, start.leaseCount)
+		txnLocks.reads = txnLocks.reads[:start.readCount]
 	} else {
-		locksSelection := request.Selection != nil && !slices.ContainsFunc(request.Rows, ticket.isScheduledByKey)
+		locksSelection := request.Selection != nil && !slices.ContainsFunc(request.Rows, txnLocks.isScheduledByKey)
 		if locksSelection {
-			if err := ticket.lockSelection(ctx, progress, request); err != nil {
+			if err := txnLocks.lockSelection(ctx, progress, request); err != nil {
 				return nil, err
 			}
 		}
-		ticket.lockingStart = statementStart{progress.StatementNumber, len(ticket.reads), len(ticket.locks), len(ticket.leases), locksSelection}
+		txnLocks.lockingStart = statementStart{progress.StatementNumber, len(txnLocks.reads), len(txnLocks.locks), len(txnLocks.leases), locksSelection}
 	}
-	reads := ticket.planReads(progress, request.Rows, true)
+	reads := txnLocks.planReads(progress, request.Rows, true)
 	for index := range reads {
-		reads[index].isInSelection = ticket.lockingStart.locksSelection
+		reads[index].isInSelection = txnLocks.lockingStart.locksSelection
 	}
-	err := ticket.WaitForReads(ctx)
+	err := txnLocks.WaitForReads(ctx)
 	if err == nil && len(reads) < len(request.Rows) {
 		for _, row := range request.Rows {
-			ticket.AddPassiveLock(row, false)
+			txnLocks.AddPassiveLock(row, false)
 		}
 	}
 	return request.Rows, err
@@ -153,33 +153,33 @@ func (ticket *Ticket) LockRows(ctx context.Context, progress txn.Progress, reque
 
 // lockSelection locks request.Selection as if it were a row. The head of a queue is another row after each
 // holder, so waiting for the row itself would cost a lease request per holder.
-func (ticket *Ticket) lockSelection(ctx context.Context, progress txn.Progress, request txn.LockRequest) error {
+func (txnLocks *TransactionLocks) lockSelection(ctx context.Context, progress txn.Progress, request txn.LockRequest) error {
 	selection := request.Rows[0]
 	selection.Key = request.Selection
-	reads := ticket.planReads(progress, []txn.RowAccess{selection}, true)
+	reads := txnLocks.planReads(progress, []txn.RowAccess{selection}, true)
 	for index := range reads {
 		reads[index].isSelection = true
 		reads[index].Key = request.Rows[0].Key // for the message of a refusal
 	}
-	return ticket.WaitForReads(ctx)
+	return txnLocks.WaitForReads(ctx)
 }
 
 // isScheduledByKey reports whether row has its own leases or is already locked. The selection's holder may then be waiting for it.
-func (ticket *Ticket) isScheduledByKey(row txn.RowAccess) bool {
+func (txnLocks *TransactionLocks) isScheduledByKey(row txn.RowAccess) bool {
 	id := newRowID(row.Schema.ID, row.Key)
-	return ticket.hasLocked(id) || ticket.scheduler.hot.getRow(id).hasLeases(normalizeColumns(row.Schema, row.Columns))
+	return txnLocks.hasLocked(id) || txnLocks.scheduler.hot.getRow(id).hasLeases(normalizeColumns(row.Schema, row.Columns))
 }
 
-// WaitForReads implements txn.Ticket.
-func (ticket *Ticket) WaitForReads(ctx context.Context) error {
-	scheduler, reads, heldCount := ticket.scheduler, ticket.reads[ticket.plannedIndex:], len(ticket.locks)
-	height, err := ticket.acquireLocks(ctx, reads)
+// WaitForReads implements txn.TransactionLocks.
+func (txnLocks *TransactionLocks) WaitForReads(ctx context.Context) error {
+	scheduler, reads, heldCount := txnLocks.scheduler, txnLocks.reads[txnLocks.plannedIndex:], len(txnLocks.locks)
+	height, err := txnLocks.acquireLocks(ctx, reads)
 	if err != nil {
-		ticket.releaseFrom(heldCount, len(ticket.leases))
-		ticket.reads, ticket.hasFailed = ticket.reads[:ticket.plannedIndex], true
+		txnLocks.releaseFrom(heldCount, len(txnLocks.leases))
+		txnLocks.reads, txnLocks.hasFailed = txnLocks.reads[:txnLocks.plannedIndex], true
 		return err
 	}
-	scheduler.locks.startExpiry(ticket.locks[heldCount:])
+	scheduler.locks.startExpiry(txnLocks.locks[heldCount:])
 	deadline := time.Now().Add(handoverTimeout)
 	for _, read := range reads {
 		if read.pendingCommit != nil {
@@ -188,8 +188,8 @@ func (ticket *Ticket) WaitForReads(ctx context.Context) error {
 	}
 	if slices.ContainsFunc(reads, func(read trackedRead) bool { return read.needsWindow }) {
 		height = max(height, scheduler.window.waitUntilOpen(ctx))
-		ticket.windowTime = time.Now()
-		deadline = ticket.windowTime.Add(handoverTimeout)
+		txnLocks.windowTime = time.Now()
+		deadline = txnLocks.windowTime.Add(handoverTimeout)
 	}
 	if height != 0 {
 		waitContext, cancel := context.WithDeadline(ctx, deadline)
@@ -200,8 +200,8 @@ func (ticket *Ticket) WaitForReads(ctx context.Context) error {
 }
 
 // acquireLocks takes this node's locks, and then all leases with one message. It returns the previous holders' height.
-func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (proof.Height, error) {
-	scheduler := ticket.scheduler
+func (txnLocks *TransactionLocks) acquireLocks(ctx context.Context, reads []trackedRead) (proof.Height, error) {
+	scheduler := txnLocks.scheduler
 	deadline := time.Now().Add(WaitTimeout)
 	slices.SortFunc(reads, func(left, right trackedRead) int { return cmp.Compare(left.id, right.id) })
 	var leaseIDs []lease.ID
@@ -209,13 +209,13 @@ func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (pr
 	for index, read := range reads {
 		if !read.needsLock {
 			if read.isLocking {
-				ticket.addPassiveLockByID(read.Schema.ID, read.id, false)
+				txnLocks.addPassiveLockByID(read.Schema.ID, read.id, false)
 			}
 			continue
 		}
-		lock := &rowLock{row: read.id, tableID: read.Schema.ID, columns: read.Columns, owner: ticket, isExplicit: read.isLocking}
+		lock := &rowLock{row: read.id, tableID: read.Schema.ID, columns: read.Columns, owner: txnLocks, isExplicit: read.isLocking}
 		hasWaited, err := scheduler.locks.acquireLock(ctx, lock, deadline)
-		ticket.addLock(lock)
+		txnLocks.addLock(lock)
 		if err != nil {
 			refusal := scheduler.refuseLock(read.RowAccess)
 			return 0, cmp.Or(ctx.Err(), refusal)
@@ -243,7 +243,7 @@ func (ticket *Ticket) acquireLocks(ctx context.Context, reads []trackedRead) (pr
 		refusal := scheduler.refuseLock(leasedReads[0].RowAccess)
 		return 0, cmp.Or(ctx.Err(), refusal)
 	}
-	ticket.leases = append(ticket.leases, granted)
+	txnLocks.leases = append(txnLocks.leases, granted)
 	credit := -1
 	if granted.HasWaited {
 		credit = leaseCreditPerEvent
@@ -278,34 +278,34 @@ func (scheduler *Scheduler) refuseLock(row txn.RowAccess) error {
 }
 
 // addLock takes a lock that is already in the lock table.
-func (ticket *Ticket) addLock(lock *rowLock) {
-	ticket.locks = append(ticket.locks, lock)
+func (txnLocks *TransactionLocks) addLock(lock *rowLock) {
+	txnLocks.locks = append(txnLocks.locks, lock)
 	if lock.isFirst {
-		ticket.getTableLocks(lock.tableID).rowCount++
+		txnLocks.getTableLocks(lock.tableID).rowCount++
 	}
 }
 
 // releaseFrom keeps the first lockCount locks and leaseCount leases.
-func (ticket *Ticket) releaseFrom(lockCount, leaseCount int) {
-	for _, held := range ticket.leases[leaseCount:] {
+func (txnLocks *TransactionLocks) releaseFrom(lockCount, leaseCount int) {
+	for _, held := range txnLocks.leases[leaseCount:] {
 		held.Release(0)
 	}
-	for _, lock := range ticket.locks[lockCount:] {
+	for _, lock := range txnLocks.locks[lockCount:] {
 		if lock.isFirst {
-			ticket.getTableLocks(lock.tableID).rowCount--
+			txnLocks.getTableLocks(lock.tableID).rowCount--
 		}
 	}
-	ticket.scheduler.locks.releaseLocks(ticket.locks[lockCount:])
-	ticket.locks, ticket.leases = ticket.locks[:lockCount], ticket.leases[:leaseCount]
+	txnLocks.scheduler.locks.releaseLocks(txnLocks.locks[lockCount:])
+	txnLocks.locks, txnLocks.leases = txnLocks.locks[:lockCount], txnLocks.leases[:leaseCount]
 }
 
-// Release implements txn.Ticket.
-func (ticket *Ticket) Release() {
-	ticket.releaseFrom(0, 0)
-	ticket.releaseTableLocks()
-	for _, read := range ticket.reads {
-		if !ticket.hasFailed && !read.isSelection {
-			read.history.recordTransaction(ticket.hasCommit, read.isModified)
+// Release implements txn.TransactionLocks.
+func (txnLocks *TransactionLocks) Release() {
+	txnLocks.releaseFrom(0, 0)
+	txnLocks.releaseTableLocks()
+	for _, read := range txnLocks.reads {
+		if !txnLocks.hasFailed && !read.isSelection {
+			read.history.recordTransaction(txnLocks.hasCommit, read.isModified)
 		}
 	}
 }

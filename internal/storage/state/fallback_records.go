@@ -27,10 +27,10 @@ func (err *UnavailableError) Error() string { return err.Cause.Error() }
 
 func (err *UnavailableError) Unwrap() error { return err.Cause }
 
-// getSubstitute returns the payload from AddSubstitutes, or else an *UnavailableError with cause.
-func (store *Store) getSubstitute(id table.ID, index uint64, cause error) ([]byte, error) {
+// getFallbackRecord returns the payload from AddFallbackRecords, or else an *UnavailableError with cause.
+func (store *Store) getFallbackRecord(id table.ID, index uint64, cause error) ([]byte, error) {
 	record := SealedRecord{id, proof.VersionIndex(index)}
-	if payload, found := store.substitutes.Get(record); found {
+	if payload, found := store.fallbackRecords.Get(record); found {
 		return payload, nil
 	}
 	return nil, &UnavailableError{record, cause}
@@ -71,17 +71,17 @@ func (store *Store) decodeSealedPatch(request PatchRequest, patch []byte) (paylo
 	return payloads, nil
 }
 
-// AddSubstitutes lets the next reads of a sealed group succeed without the archive. It takes a result of FindSealedGroup
+// AddFallbackRecords lets the next reads of a sealed group succeed without the archive. It takes a result of FindSealedGroup
 // and an untrusted result of exportPatch.
-func (store *Store) AddSubstitutes(request PatchRequest, patch []byte) error {
+func (store *Store) AddFallbackRecords(request PatchRequest, patch []byte) error {
 	payloads, err := store.decodeSealedPatch(request, patch)
 	for ordinal, payload := range payloads {
-		store.substitutes.Put(SealedRecord{request.Table, proof.VersionIndex(request.FirstIndex) + proof.VersionIndex(ordinal)}, payload)
+		store.fallbackRecords.Put(SealedRecord{request.Table, proof.VersionIndex(request.FirstIndex) + proof.VersionIndex(ordinal)}, payload)
 	}
 	return err
 }
 
-// DecodeSealedGroup takes the same arguments as AddSubstitutes, and returns the versions instead of caching them.
+// DecodeSealedGroup takes the same arguments as AddFallbackRecords, and returns the versions instead of caching them.
 func (store *Store) DecodeSealedGroup(request PatchRequest, patch []byte) ([]Version, error) {
 	payloads, err := store.decodeSealedPatch(request, patch)
 	reader, versions := store.Snapshot().getCounts(request.Table).table.newVersionReader(), make([]Version, len(payloads))
