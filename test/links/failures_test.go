@@ -22,15 +22,16 @@ import (
 var queueDuration = flag.Duration("queue-duration", 10*time.Minute, "length of BenchmarkQueue")
 
 // BenchmarkFailover kills or freezes a node under a pool of 600 transactions per second, alone or together with a second fault. It reports
-// the longest time without a commit, and the p99 of the 5 s from 5 s after the fault.
+// the longest time without a commit, and the p99 of the 5 s from 5 s after the fault. The fault "site" silently cuts off two of
+// the five log nodes: the leader and the party's source.
 func BenchmarkFailover(b *testing.B) {
-	for _, name := range []string{"leader", "fetcher", "leader+fetcher", "leader+slow-fetcher", "leader+slow-source", "frozen-leader", "frozen-leader+burst"} {
+	for _, name := range []string{"leader", "fetcher", "leader+fetcher", "leader+slow-fetcher", "leader+slow-source", "frozen-leader", "frozen-leader+burst", "site"} {
 		b.Run(name, func(b *testing.B) { measureFailover(b, strings.Split(name, "+")) })
 	}
 }
 
 func measureFailover(b *testing.B, faults []string) {
-	network := startNetwork(b, cluster.Options{Topology: cluster.Topology{PartyCount: 1, LogNodeCount: 5}, RoundTrip: roundTrip})
+	network := startNetwork(b, cluster.Options{Topology: cluster.Topology{PartyCount: 1, LogNodeCount: 5}, RoundTrip: roundTrip, UseProxies: slices.Contains(faults, "site")})
 	pool, controlStart := network.startPool(replicaNames, 600), time.Now().Add(2*time.Second)
 	time.Sleep(7 * time.Second)
 	fetcherName, sourceName := network.findLogSource("party1")
@@ -47,6 +48,8 @@ func measureFailover(b *testing.B, faults []string) {
 				assert.NoError(b, network.SignalNodes(syscall.SIGSTOP, names[frozenName]))
 				<-ctx.Done()
 				network.KillNodes(names[frozenName])
+			} else if fault == "site" {
+				network.IsolateNodes(names["leader"], names["source"])
 			} else if fault == "burst" {
 				burst := network.startPool(replicaNames, 6000)
 				time.Sleep(3 * time.Second)
@@ -60,6 +63,7 @@ func measureFailover(b *testing.B, faults []string) {
 	commits := pool.stop(controlStart)
 	stopFaults()
 	running.Wait()
+	b.ReportMetric(countFailures(commits), "failed")
 	b.ReportMetric(findQuantile(b, selectCommits(commits, controlStart, 4*time.Second), 0.99), "control-p99-ms")
 	b.ReportMetric(findQuantile(b, selectCommits(commits, faultStart.Add(5*time.Second), time.Hour), 0.99), "later-p99-ms")
 	b.ReportMetric(findLongestGap(commits).Seconds()*1000, "gap-ms")

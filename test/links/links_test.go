@@ -80,11 +80,11 @@ func BenchmarkPause(b *testing.B) {
 	for _, paused := range []string{"none", "source", "fetcher"} {
 		time.Sleep(2 * time.Second)
 		fetcherName, logName := network.findLogSource("party2")
-		observerName := "party2-replica3"
-		if fetcherName == observerName {
-			observerName = "party2-replica2"
+		healthyName := "party2-replica3"
+		if fetcherName == healthyName {
+			healthyName = "party2-replica2"
 		}
-		observer, names := network.startLoad(observerName, 100, 1), map[string][]string{"source": {logName}, "fetcher": {fetcherName}}[paused]
+		observer, names := network.startLoad(healthyName, 100, 1), map[string][]string{"source": {logName}, "fetcher": {fetcherName}}[paused]
 		time.Sleep(2 * time.Second)
 		start := time.Now()
 		for range 12 {

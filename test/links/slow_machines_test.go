@@ -1,6 +1,7 @@
 package links_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -13,10 +14,14 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
+	"github.com/vinterhall/vinterdb/internal/dev/bench"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
+	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 )
 
 var replicaNames = []string{"party1-replica1", "party1-replica2", "party1-replica3"}
@@ -140,6 +145,60 @@ func measureSlowMachine(b *testing.B, target string, pattern pausePattern) {
 	}
 	b.ReportMetric(float64(changeCount), "withdrawal-changes")
 	b.ReportMetric(0, "ns/op")
+}
+
+// BenchmarkBusyParty offers three replica nodes with two cores each 60% of their capacity, on 2,500 TLS connections. After a step of 8 s as the
+// control, one node runs at half speed, so its siblings have little room for its clients. It needs 14 cores.
+func BenchmarkBusyParty(b *testing.B) {
+	certificate, _ := clustertest.WriteCertificate(b)
+	network := startNetwork(b, cluster.Options{
+		Topology: cluster.Topology{PartyCount: 1}, RoundTrip: roundTrip, CoresPerPartyNode: 2, CacheMiB: 1024,
+		EditConfig: func(_ string, config *nodeconfig.Config) { config.TLS = certificate },
+	})
+	for index := range network.Nodes {
+		network.Nodes[index].DSN += "?tls=skip-verify"
+	}
+	options := bench.NewOptions(bench.Trade)
+	options.UseConstraints, options.RowCount, options.ConnectionCount, options.ThreadCount, options.ReceiptSampleSize = true, 20_000, 2500, 4, 1000
+	options.Rates, options.StepDuration, options.Warmup = []int{0}, 3*time.Second, 4*time.Second
+	capacity := network.runTrade(options, func() {}).Steps[0].Writes.PerSecond
+
+	ctx, stopFault := context.WithCancel(b.Context())
+	var pausing sync.WaitGroup
+	defer pausing.Wait()
+	defer stopFault()
+	options.Rates, options.StepDuration = slices.Repeat([]int{int(0.6 * capacity)}, 3), 8*time.Second
+	report := network.runTrade(options, func() {
+		pausing.Go(func() {
+			time.Sleep(options.StepDuration - 2*time.Second)
+			network.pauseRepeatedly(ctx, replicaNames[1], pausePatterns["steal"])
+		})
+	})
+	for index, name := range []string{"control", "first", "later"} {
+		b.ReportMetric(report.Steps[index].Writes.Latency.P99, name+"-p99-ms")
+	}
+	b.ReportMetric(float64(report.Steps[1].Writes.Refused+report.Steps[2].Writes.Refused), "refused")
+	b.ReportMetric(0.6*capacity, "offered/s")
+	b.ReportMetric(0, "ns/op")
+}
+
+// progressListener is called for the first progress line of a running workload, 2 s after its warm-up.
+type progressListener func()
+
+func (listener progressListener) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("running: 2 of")) {
+		listener()
+	}
+	return len(line), nil
+}
+
+func (network *network) runTrade(options bench.Options, onProgress progressListener) *bench.Report {
+	benchmark, err := bench.New(bench.NewClusterTarget(&network.Manifest), options, onProgress)
+	require.NoError(network.b, err)
+	report, err := benchmark.Run(network.b.Context())
+	require.NoError(network.b, err)
+	require.NoError(network.b, report.Checks.Err())
+	return report
 }
 
 func selectCommits(commits []commit, start time.Time, duration time.Duration) []commit {

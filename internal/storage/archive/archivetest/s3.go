@@ -108,6 +108,12 @@ func (server *S3Server) EditObject(t testing.TB, name string, edit func([]byte) 
 	return func() { require.NoError(t, server.putObject(t, prefix+"/"+name, original)) }
 }
 
+// WaitForVolumes returns once writes no longer block. A new SeaweedFS accepts one object, and then none for about 13 s, until
+// its master creates the bucket's volumes.
+func (server *S3Server) WaitForVolumes(t testing.TB) {
+	require.NoError(t, server.putObject(t, "ready", []byte("ready")))
+}
+
 func (server *S3Server) putObject(t testing.TB, key string, content []byte) error {
 	_, err := server.client.PutObject(t.Context(), bucketName, key, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true})
 	return err
