@@ -160,7 +160,7 @@ func BenchmarkBusyParty(b *testing.B) {
 	}
 	options := bench.NewOptions(bench.Trade)
 	options.UseConstraints, options.RowCount, options.ConnectionCount, options.ThreadCount, options.ReceiptSampleSize = true, 20_000, 2500, 4, 1000
-	options.Rates, options.StepDuration, options.Warmup = []int{0}, 3*time.Second, 4*time.Second
+	options.Rates, options.StepDuration, options.Warmup = nil, 3*time.Second, 4*time.Second
 	capacity := network.runTrade(options, func() {}).Steps[0].Writes.PerSecond
 
 	ctx, stopFault := context.WithCancel(b.Context())
