@@ -39,8 +39,9 @@ const (
 	// maxPauseFactor with the share of the pause in which replay is busy with small transactions.
 	maxPauseFactor = 20
 	maxPause       = 2 * time.Second
-	// There is no pause after minQuietTime without a small transaction, because it would benefit none.
-	minQuietTime = 100 * time.Millisecond
+	// There is no pause after minQuietTime without a small transaction of a user, because it would benefit none, unless
+	// the batch took minLongBatchTime.
+	minQuietTime, minLongBatchTime = time.Second, 100 * time.Millisecond
 	// quietWindowFactor widens the window then, which must cover the whole latency of a commit to keep replay busy.
 	quietWindowFactor = 4
 
@@ -69,13 +70,14 @@ func newReplayPacer(isDiskBehind func() bool) *replayPacer {
 	return &replayPacer{inFlight: semaphore.NewWeighted(int64(maxReplayTimeInFlight)), isDiskBehind: isDiskBehind, lastAppliedTime: time.Now()}
 }
 
-// computeSmallShare returns the share of the bodies' bytes that is in small transactions.
+// computeSmallShare returns the share of the bodies' bytes that is in small transactions of users. The nodes' own do not count.
 func computeSmallShare(batch *proof.Batch) float64 {
 	smallBytes, totalBytes := 0, 0
 	for index := range batch.Submissions {
 		for ordinal := range batch.Submissions[index].Transactions {
-			length := len(batch.Submissions[index].Transactions[ordinal].Body)
-			if totalBytes += length; length < minEstimatedBodyBytes {
+			transaction := &batch.Submissions[index].Transactions[ordinal]
+			length := len(transaction.Body)
+			if totalBytes += length; length < minEstimatedBodyBytes && transaction.User != "" {
 				smallBytes += length
 			}
 		}
@@ -180,7 +182,7 @@ func (pacer *replayPacer) pauseAfterBatch(height proof.Height) {
 	duration := *pacer.findBatchDuration(height)
 	pacer.mutex.Unlock()
 	// Small transactions that arrived during this batch are not applied yet, so a long one always pauses.
-	if pacer.isQuiet() && duration < minQuietTime {
+	if pacer.isQuiet() && duration < minLongBatchTime {
 		return
 	}
 	startTime, initialBusyDuration := time.Now(), pacer.getBusyDuration()

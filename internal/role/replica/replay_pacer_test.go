@@ -109,3 +109,15 @@ func TestWindowIsWiderWithoutSmallTransactions(t *testing.T) {
 		require.GreaterOrEqual(t, countAdmitted(0), quietWindowFactor*max(1, countAdmitted(1)))
 	})
 }
+
+func TestSporadicTransactionsOfUsersKeepALoadPaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for user, isQuiet := range map[string]bool{"": true, "app": false} {
+			pacer := newReplayPacer(func() bool { return false })
+			batch := &proof.Batch{Submissions: []proof.Submission{{Transactions: []proof.Transaction{{User: user, Body: encodeDeletes(1)}}}}}
+			pacer.observeBatch(1, time.Millisecond, computeSmallShare(batch))
+			time.Sleep(500 * time.Millisecond)
+			require.Equal(t, isQuiet, pacer.isQuiet(), "user=%q", user)
+		}
+	})
+}
