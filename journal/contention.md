@@ -99,3 +99,5 @@ Four parties, three at 30 ms, set one price 100 times a second and order 100 tim
 The readers meet their target of four times the distant party's latency. The writers miss theirs of 1.5 times: the distant party's own writes wait for a long period and then need a round trip.
 
 No schedule can meet that target. A distant reader is exposed at the leader for its round trip of 200, so a write that arrives just then waits as long, and a distant one takes at least 440, or 1.8 times that latency.
+
+Rarer long periods do not help either. A reader's p99 of four times its latency needs one of 225 every 700, so 15% of the distant party's writes exceed 1.5 times that latency. They are 1% of all writes only if that party sends under 7% of them.

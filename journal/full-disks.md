@@ -37,3 +37,11 @@ only announces it, the leader stops taking transactions, and a follower stops st
 
 With one log node on a tmpfs of 300 MB and 1,000 commits of 30 KB per second, 2eb96b3 exited and its replica node became stale. Now the replica node stayed fresh and gave 1637,
 and commits resumed within a second of deleting a file.
+
+## Writes that were refused for 13 s
+
+Nodes with a limit of 64 MiB once refused writes for 13 s after a burst of confidential inserts. `BenchmarkConfidentialBurst` reproduced that at once, with 12.4 and 13.3 s without a commit.
+All nodes resumed 15 s after their start, so we suspected the state's sync interval. That was wrong: every upload waited for the first `PUT` of the archive's marker.
+
+A new SeaweedFS 4.18 accepts one object, which the tests take as readiness. Its master then waits for volume servers before it creates further volumes, and a lone client's next `PUT` took 13.2 s.
+The nodes had behaved as in any outage of the archive. With a store that was ready, the longest time without a commit was 0.1 s for short values and 1.7 s for values of 1 KB, while the burst exceeded the uploads' rate.

@@ -31,3 +31,15 @@ The table has a 32-character label and an unindexed integer, each with 2.9 milli
 | Self-join on the integer | 15.2 | 7.8 | 18.3 (37.6) | 16.2 (15.7) |
 
 The join takes 7.5 µs of CPU time per row, where a partitioned one would read no page per probe. Only its parallel probes keep it near MariaDB. The grouping is serial after its scan, and a third of its CPU time goes to finding and adding groups.
+
+## A full quota
+
+Every statement that found the quota full used to fail. Clients that retried at once then refilled it before any of them could finish.
+
+| Option | Verdict |
+|---|---|
+| A fixed share for each statement | Not built. A statement that needs most of the quota would fail on an idle node |
+| One spilling statement at a time | Not built. A slow client would block all others |
+| **Only the newest file fails, and the others wait for its space** | Chosen. In a simulation, eight statements that each need the whole quota all complete |
+
+A wait ends after 2 s without a release, because the newest file may belong to a statement that only sends its result.
