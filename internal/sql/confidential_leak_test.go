@@ -118,15 +118,15 @@ func (node *observedNode) Commit(ctx context.Context, request txn.CommitRequest)
 func (node *observedNode) Scheduler() txn.Scheduler { return node }
 
 func (node *observedNode) NewTransactionLocks() txn.TransactionLocks {
-	return observedTicket{node.Node.NewTransactionLocks(), node}
+	return observedLocks{node.Node.NewTransactionLocks(), node}
 }
 
-type observedTicket struct {
+type observedLocks struct {
 	txn.TransactionLocks
 	node *observedNode
 }
 
-func (txnLocks observedTicket) LockRows(ctx context.Context, progress txn.Progress, request txn.LockRequest) ([]txn.RowAccess, error) {
+func (txnLocks observedLocks) LockRows(ctx context.Context, progress txn.Progress, request txn.LockRequest) ([]txn.RowAccess, error) {
 	for _, row := range request.Rows {
 		txnLocks.node.observations = append(txnLocks.node.observations, fmt.Sprintf("lock %x, selection %x", row.Key, request.Selection))
 	}

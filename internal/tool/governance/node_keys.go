@@ -167,7 +167,7 @@ func (admin PartyAdmin) replaceKeyFile(ctx context.Context) (ed25519.PrivateKey,
 	if errors.Is(err, fs.ErrNotExist) {
 		stored, keyErr := nodeconfig.LoadIdentity(config)
 		state, stateErr := FetchMembershipState(ctx, config)
-		if err := errors.Join(keyErr, stateErr); err != nil || state.usesOtherKey(stored.Self.PublicKey) {
+		if err := errors.Join(keyErr, stateErr); err != nil || state.PublicKey != stored.Self.PublicKey {
 			return stored.PrivateKey, err
 		}
 		nextKey, err = secretfile.GenerateKey(config.KeyFile + nextKeySuffix)
@@ -187,12 +187,6 @@ func (admin PartyAdmin) replaceKeyFile(ctx context.Context) (ed25519.PrivateKey,
 	return nextKey, err
 }
 
-// usesOtherKey reports whether the node runs with a key other than publicKey. Nodes of earlier releases
-// do not report their key.
-func (state *MembershipState) usesOtherKey(publicKey proof.PublicKey) bool {
-	return state.PublicKey != proof.PublicKey{} && state.PublicKey != publicKey
-}
-
 // checkRotationComplete succeeds once the node has restarted with publicKey, its ledger names that key and,
 // on a replica node, SQL is served. A verifier need not be ready, because its replay may be far behind.
 func checkRotationComplete(ctx context.Context, config nodeconfig.Config, publicKey proof.PublicKey) error {
@@ -200,7 +194,7 @@ func checkRotationComplete(ctx context.Context, config nodeconfig.Config, public
 	if err != nil {
 		return err
 	}
-	if state.usesOtherKey(publicKey) {
+	if state.PublicKey != publicKey {
 		return fmt.Errorf("it still runs with key=%s", state.PublicKey)
 	}
 	self, found := state.Membership.FindNodeByKey(publicKey)
