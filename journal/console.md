@@ -87,4 +87,7 @@ A model-run test in Chromium found a green notice above a command that then fail
 | Stored text such as `<erased 4.0>` got the badge of an erased value | | Cells carry the mark as a flag, as do excerpts |
 | Four receipts that waited for a quorum took the slots of the page that reports a missing quorum | | That page has its own slots |
 
-The bundle's wording is unchanged, because each earlier checker would reject a new version. So a report still has "from (text shown below) to (text shown below)", and does not link a changed primary key.
+The bundle's wording first stayed, because each earlier checker would reject a new version. But those checkers reject every batch of format version 4 anyway. So from that version on, a report words a change of a long text once, and proves the other key of an updated one.
+It only says that the same transaction did both, which stays true if a dishonest prover pairs unrelated rows.
+
+A transaction that its origin refuses before ordering has no page. No verifier ever learns of it, and reporting such refusals would add traffic to the hot rows that the refusal relieves. Its error names the winner, whose page explains that.

@@ -1,15 +1,18 @@
 package audit
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/history"
 	"github.com/vinterhall/vinterdb/proof/offline"
+	"github.com/vinterhall/vinterdb/proof/table"
 )
 
 // maxBundleHistories is the largest number of rows whose changes BuildBundle includes.
@@ -17,6 +20,9 @@ const maxBundleHistories = 100
 
 // maxEarlierVersionCount bounds how far the history of a row reaches back from its disputed version.
 const maxEarlierVersionCount = 20
+
+// maxOtherKeyBytes bounds the proofs of other keys in one bundle.
+const maxOtherKeyBytes = 4 << 20
 
 // ErrLaterChanges is wrapped by an error of BuildBundle that concerns only the changes after the selected height.
 var ErrLaterChanges = errors.New("later changes cannot be included")
@@ -46,7 +52,11 @@ func (prover *Prover) BuildBundle(ctx context.Context, trust *proof.Trust, query
 	case err != nil && !isRefusal(err): // Otherwise the report says that it omits the authors.
 		return nil, err
 	}
-	content, err := offline.RenderBundle(trust, rows, changes)
+	otherKeys, err := prover.proveOtherKeys(ctx, trust, query, changes)
+	if err != nil {
+		return nil, err
+	}
+	content, err := offline.RenderBundle(trust, rows, changes, otherKeys...)
 	if errors.Is(err, offline.ErrReportTooLarge) && lastHeight == rows.Height && len(changes) > 0 {
 		content, err = offline.RenderBundle(trust, rows, nil)
 	}
@@ -95,4 +105,59 @@ func (prover *Prover) proveHistories(
 		histories = append(histories, *changes)
 	}
 	return histories, nil
+}
+
+// proveOtherKeys links the insertions and deletions in histories to their other keys, as far as the limits and the grant allow.
+func (prover *Prover) proveOtherKeys(ctx context.Context, trust *proof.Trust, query Query, histories []claim.ChangesDocument) (proofs []offline.OtherKeyProof, _ error) {
+	finder, remainingBytes := NewKeyChangeFinder(prover.source.State), maxOtherKeyBytes
+	for rowIndex := 0; rowIndex < len(histories) && histories[rowIndex].Batch.Header.Rules().LinksKeysInBundles(); rowIndex++ {
+		verified, err := histories[rowIndex].VerifyForBundle(trust, false)
+		if err != nil {
+			return nil, newSelfCheckError(err)
+		}
+		for index, change := range verified.Changes {
+			if change.PrecedesInsert || index > 0 && verified.Changes[index-1].PrecedesInsert { // The key only has another spelling.
+				continue
+			}
+			changes, err := prover.proveOtherKey(ctx, trust, finder, query, &change.Change)
+			if err != nil && !isRefusal(err) {
+				return nil, err
+			} else if err != nil || changes == nil {
+				continue
+			}
+			encoded, err := json.Marshal(changes)
+			if remainingBytes -= len(encoded); err != nil || remainingBytes < 0 {
+				return proofs, err
+			}
+			proofs = append(proofs, offline.OtherKeyProof{RowIndex: rowIndex, Position: change.Position, Changes: *changes})
+		}
+	}
+	return proofs, nil
+}
+
+// proveOtherKey returns nil if change has none, or if its table then had another name than in query.
+func (prover *Prover) proveOtherKey(ctx context.Context, trust *proof.Trust, finder *KeyChangeFinder, query Query, change *history.Change) (*claim.ChangesDocument, error) {
+	other, err := finder.FindOtherKey(change)
+	if other == nil {
+		return nil, err
+	}
+	values := make([]table.Value, len(change.Schema.Columns))
+	if err := change.Schema.DecodeRow(values, other.row); err != nil {
+		return nil, err
+	}
+	document, err := prover.ProveChanges(ctx, Query{
+		Table: query.Table, Key: history.FormatKeyValues(change.Schema, values), Grant: query.Grant, FromHeight: change.Height, Height: change.Height,
+	})
+	if errors.Is(err, ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	verified, err := document.Verify(trust)
+	if err != nil || !slices.ContainsFunc(verified.Changes, func(listed claim.Change) bool {
+		return listed.Position == change.Position && listed.IsRowChange() && listed.Schema.ID == change.Schema.ID && bytes.Equal(listed.Key, other.Key)
+	}) {
+		return nil, newSelfCheckError(err)
+	}
+	return document, nil
 }

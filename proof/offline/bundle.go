@@ -41,12 +41,13 @@ type bundleDocument struct {
 	Rows claim.RowsDocument `json:"rows"`
 	// Changes is empty, or has for each proven row, in order, the changes of its key from at most the height
 	// of its version up to one common height, which is at least that of Rows.
-	Changes []claim.ChangesDocument `json:"changes,omitempty"`
+	Changes   []claim.ChangesDocument `json:"changes,omitempty"`
+	OtherKeys []OtherKeyProof         `json:"other_keys,omitempty"`
 }
 
 // RenderBundle verifies rows and their changes, which may be empty, and returns their dispute bundle.
-func RenderBundle(trust *proof.Trust, rows *claim.RowsDocument, changes []claim.ChangesDocument) ([]byte, error) {
-	document := bundleDocument{proof.Envelope{Type: TypeBundle, Version: bundleVersion, NetworkID: trust.NetworkID()}, *rows, changes}
+func RenderBundle(trust *proof.Trust, rows *claim.RowsDocument, changes []claim.ChangesDocument, otherKeys ...OtherKeyProof) ([]byte, error) {
+	document := bundleDocument{proof.Envelope{Type: TypeBundle, Version: bundleVersion, NetworkID: trust.NetworkID()}, *rows, changes, otherKeys}
 	report, err := document.buildReport(trust, bundleRules{budget: new(reportBudget(maxReportBytes))})
 	if err != nil {
 		return nil, err
@@ -73,6 +74,9 @@ func (document *bundleDocument) buildReport(trust *proof.Trust, rules bundleRule
 	rows, err := document.Rows.Verify(trust)
 	if err == nil {
 		err = checkHistoryCount(rows, len(document.Changes))
+	}
+	if err == nil && len(document.OtherKeys) > 0 && (len(document.Changes) == 0 || !document.Changes[0].Batch.Header.Rules().LinksKeysInBundles()) {
+		err = proof.NewInvalidError(`the member "other_keys" needs changes that end at a batch of format version 4`)
 	}
 	for index := 0; err == nil && index < len(rows.Rows); index++ {
 		err = rules.budget.chargeRow(rows.Schema, rows.Rows[index].Row)

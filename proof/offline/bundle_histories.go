@@ -18,6 +18,7 @@ type rowHistories struct {
 	gaps, notes    []string
 	parties        proof.PartyNames
 	payloads       []*claim.Payloads
+	otherKeys      map[rowChangeID]Values
 	// lacksInsertion says that the history of some row starts after its insertion.
 	lacksInsertion bool
 	// hasReusedKey says that the history of some row has an insertion, but lacks earlier versions of its key.
@@ -27,6 +28,7 @@ type rowHistories struct {
 func (document *bundleDocument) verifyHistories(trust *proof.Trust, rows *claim.VerifiedRows, rules bundleRules) (*rowHistories, error) {
 	histories, lastHeight := &rowHistories{parties: proof.PartyNames{}}, max(document.Changes[0].Height, rows.Header.Height)
 	isRowsDefinition := func(definition *history.Definition) bool { return definition.Index == document.Rows.Schema.Index }
+	changeLists := make([][]claim.Change, len(rows.Rows))
 	for index, row := range rows.Rows {
 		current := &document.Changes[index]
 		verified, err := current.VerifyForBundle(trust, rules.isVersion2)
@@ -42,8 +44,20 @@ func (document *bundleDocument) verifyHistories(trust *proof.Trust, rows *claim.
 			return nil, newHistoryMismatchError(index, row.Height, lastHeight)
 		}
 		histories.addHistory(rows, row.Row, *verified, current)
+		changeLists[index] = verified.Changes
 	}
-	return histories, nil
+	var err error
+	histories.otherKeys, err = verifyOtherKeys(trust, document.OtherKeys, changeLists)
+	return histories, err
+}
+
+// setChanges is Report.setChanges for earlier or later.
+func (histories *rowHistories) setChanges(report *Report, changes []claim.Change) error {
+	err := report.setChanges(changes, histories.parties)
+	for index := 0; index < len(changes) && err == nil; index++ {
+		report.Changes[index].OtherKey = histories.otherKeys[getRowChangeID(&changes[index])]
+	}
+	return err
 }
 
 func (histories *rowHistories) addHistory(rows *claim.VerifiedRows, row []byte, verified claim.VerifiedChanges, document *claim.ChangesDocument) {
@@ -115,7 +129,7 @@ func (document *bundleDocument) addHistories(trust *proof.Trust, report *Report,
 	for _, payloads := range histories.payloads {
 		report.addPayloads(payloads)
 	}
-	if err := report.setChanges(histories.earlier, histories.parties); err != nil {
+	if err := histories.setChanges(report, histories.earlier); err != nil {
 		return err
 	}
 	report.EarlierChanges, report.Changes = mergeChanges(report.Changes), nil
@@ -124,7 +138,7 @@ func (document *bundleDocument) addHistories(trust *proof.Trust, report *Report,
 		narrative.Coverage = append(narrative.Coverage, "A row whose creation is not listed has older changes, which this report omits.")
 	}
 	if last.Height > report.Height {
-		if err := report.setChanges(histories.later, histories.parties); err != nil {
+		if err := histories.setChanges(report, histories.later); err != nil {
 			return err
 		}
 		report.FromHeight, report.IsIncomplete = report.Height+1, len(histories.gaps) > 0
@@ -142,7 +156,7 @@ func (document *bundleDocument) addHistories(trust *proof.Trust, report *Report,
 	} else if slices.ContainsFunc(slices.Concat(report.EarlierChanges, report.Changes), func(change Change) bool { return change.TableChange != nil }) {
 		narrative.Coverage = append(narrative.Coverage, "If a change of the table needed a vote, the report names only the member that cast the last vote.")
 	}
-	narrative.Earlier, narrative.Later = describeInSentences(report.EarlierChanges, timeLayout), describeInSentences(report.Changes, timeLayout)
+	narrative.Earlier, narrative.Later = describeInSentences(report.EarlierChanges, timeLayout, last.Rules()), describeInSentences(report.Changes, timeLayout, last.Rules())
 	narrative.Warnings = slices.Concat(histories.gaps, histories.notes, report.listImposedKeyWarnings())
 	report.Summary = append(report.Summary, narrative.Warnings...)
 	return nil

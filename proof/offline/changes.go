@@ -22,6 +22,8 @@ type Change struct {
 	// Values is the row as it was written, or the primary key of a deleted row. OldValues is the row that it replaced.
 	Values    Values `json:"values,omitempty"`
 	OldValues Values `json:"old_values,omitempty"`
+	// OtherKey, in a bundle, is the primary key of a row that the transaction of an insertion deleted, or that of a deletion inserted.
+	OtherKey Values `json:"other_key,omitempty"`
 	// IsImported is history.Change.IsImported.
 	IsImported bool `json:"imported,omitempty"`
 	// DiscardsRows says that no row from before this change remains.
@@ -161,11 +163,7 @@ func (report *Report) setChanges(changes []claim.Change, parties proof.PartyName
 			return err
 		}
 		if change.Operation == history.OperationDelete {
-			values = Values{}
-			for _, id := range change.Schema.PrimaryKey {
-				name := change.Schema.GetColumn(id).Name
-				values[name] = oldValues[name]
-			}
+			values = selectKeyValues(change.Schema, oldValues)
 		}
 		report.addChange(Change{
 			Origin: newOrigin(change.Moment, change.Origin), Operation: change.Operation, Table: change.Table, Values: values, OldValues: oldValues,
@@ -173,6 +171,15 @@ func (report *Report) setChanges(changes []claim.Change, parties proof.PartyName
 		})
 	}
 	return nil
+}
+
+func selectKeyValues(schema *table.Schema, values Values) Values {
+	keyValues := Values{}
+	for _, id := range schema.PrimaryKey {
+		name := schema.GetColumn(id).Name
+		keyValues[name] = values[name]
+	}
+	return keyValues
 }
 
 func (report *Report) addChange(change Change) {

@@ -21,7 +21,7 @@ func TestSearchFollowsRenamedColumnsAndChangedKeys(t *testing.T) {
 	}
 	page.openRoute(fmt.Sprintf("disputes?table=trade.offers&height=%d&changes=0&index=ask&by=request&from=8&to=8", earlier.Height))
 	page.setControl("state", "now")
-	require.Contains(t, network.downloadBundle(page, "warning", "as an update of a primary key does"), "exactly 1 row where request is 8")
+	require.Contains(t, network.downloadBundle(page, "success"), "The same transaction deleted the row with id 2")
 
 	page.openRoute("tables?table=trade.offers&from=2&to=2")
 	page.clickLabel("Its timeline")
@@ -29,7 +29,12 @@ func TestSearchFollowsRenamedColumnsAndChangedKeys(t *testing.T) {
 	page.clickLabel("(12)")
 	page.waitForText("trade.offers (12)", "The same transaction deleted (2)")
 	page.clickLabel("Prove")
-	require.Contains(t, network.downloadBundle(page, "warning", "as an update of a primary key does"), "exactly 1 row where id is 12")
+	require.Contains(t, network.downloadBundle(page, "success"), "exactly 1 row where id is 12")
+
+	// Nothing tells which of the two rows became which.
+	network.executeSQL("party1", "UPDATE offers SET id = id + 10, request = 0")
+	page.openRoute("disputes?table=trade.offers&from=22&to=22")
+	require.Contains(t, network.downloadBundle(page, "warning", "as an update of a primary key does"), "exactly 1 row where id is 22")
 	page.requireNoMarkup()
 }
 

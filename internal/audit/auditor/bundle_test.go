@@ -11,6 +11,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/audit/audittest"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
+	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/claim"
 	"github.com/vinterhall/vinterdb/proof/offline"
 	"github.com/vinterhall/vinterdb/proof/table"
@@ -59,6 +60,7 @@ func TestBundleShowsStoredText(t *testing.T) {
 		require.Contains(t, report.Summary[0], "exactly 1 row with (c1) = ("+expectedClaim+").")
 		require.Equal(t, offline.Values{"c1": &key}, report.Changes[1].Values)
 		require.Contains(t, content, prefix+"old</td>\n<td>"+prefix+"new")
+		require.Contains(t, report.Narrative.Later[0], "changed the text of c2 (both versions are shown below) in the row")
 		require.NotContains(t, content[:strings.Index(content, "<script")], "\u202e")
 	}
 }
@@ -88,6 +90,53 @@ func TestBundleRejectsAuthenticChangesOfAnotherQuestion(t *testing.T) {
 	}
 	_, err := offline.RenderBundle(dispute.Trust, rows, remaining)
 	requireRejected(t, err, "expected the changes of 3 rows, actual 2")
+}
+
+func TestBundleNamesTheOtherKeyOfAnUpdatedOne(t *testing.T) {
+	dispute, number := newFixture(t), table.Type{Kind: table.TypeBigInt}
+	schema := dispute.createTable("lots", number, number)
+	newInsert := func(id, size int64) txbody.Write {
+		return replaytest.NewInsert(schema, table.NewInt(id), table.NewInt(size))
+	}
+	newDelete := func(id int64) txbody.Write { return replaytest.NewDelete(schema, table.NewInt(id)) }
+	dispute.CommitWrites(1, schema, newInsert(1, 10), newInsert(2, 20))
+	dispute.CommitWrites(1, schema, newDelete(1), newDelete(2), newInsert(11, 10), newInsert(12, 20))
+	query, position := audit.Query{Table: "trade.lots", Key: []string{"12"}, Height: dispute.Store.Height()}, dispute.LastPosition()
+	dispute.CommitWrites(1, schema, newDelete(12), newInsert(22, 21))
+	dispute.CommitWrites(1, schema, replaytest.NewUpdate(schema, table.NewInt(11), table.NewInt(0)))
+	dispute.Countersign()
+	_, report := dispute.buildBundle(query, true)
+	require.Contains(t, report.Narrative.Earlier[0], "created the row with c1 12: c2 20. The same transaction deleted the row with c1 2,")
+	require.Contains(t, report.Narrative.Later[0], "deleted the row with c1 12. The same transaction created the row with c1 22,")
+
+	proveKey := func(key string, fromHeight, height proof.Height) claim.ChangesDocument {
+		return *dispute.proveChanges(audit.Query{Table: query.Table, Key: []string{key}, FromHeight: fromHeight, Height: height})
+	}
+	height := query.Height
+	rows, changes := dispute.proveRows(query), []claim.ChangesDocument{proveKey("12", height, height+1)}
+	valid := offline.OtherKeyProof{Position: position, Changes: proveKey("2", height, height)}
+	_, err := offline.RenderBundle(dispute.Trust, rows, changes, valid)
+	require.NoError(t, err)
+	for name, forged := range map[string][]offline.OtherKeyProof{
+		"repeated":            {valid, valid},
+		"another row":         {{RowIndex: 1, Position: position, Changes: valid.Changes}},
+		"another transaction": {{Position: position + 1, Changes: valid.Changes}},
+		"equal operation":     {{Position: position, Changes: proveKey("11", height, height)}},
+		"unchanged key":       {{Position: position, Changes: proveKey("22", height, height)}},
+		"several heights":     {{Position: position, Changes: proveKey("2", height-1, height)}},
+	} {
+		_, err := offline.RenderBundle(dispute.Trust, rows, changes, forged...)
+		requireRejected(t, err, "other_keys[", name)
+	}
+	_, err = offline.RenderBundle(dispute.Trust, rows, nil, valid)
+	requireRejected(t, err, "other_keys")
+
+	renamed := schema.Clone()
+	renamed.Name = "parcels"
+	dispute.RequireCommitted(dispute.RunCommands(1, txbody.AlterTable{Schema: renamed}))
+	dispute.Countersign()
+	_, report = dispute.buildBundle(audit.Query{Table: "trade.parcels", Key: []string{"22"}}, false)
+	require.Len(t, report.Rows, 1, "a key that changed under the former name must not fail the bundle")
 }
 
 func TestBundleOpensWithAuthorsAndValues(t *testing.T) {

@@ -78,15 +78,16 @@ func (console *Console) buildBundle(ctx context.Context, request apiRequest) ([]
 	return content, errors.Join(err, keyErr, request.setBundleSummary(report, append(warnings, keyWarnings...)))
 }
 
-// listKeyChangeWarnings names the first transaction in report that may have updated a primary key of the table with id.
+// listKeyChangeWarnings names the first transaction in report that may have updated a primary key of the table with id, and that
+// the report does not link to another key.
 func (console *Console) listKeyChangeWarnings(id table.ID, report *offline.Report) ([]string, error) {
-	finder, isChecked := keyChangeFinder{console.source.State, maxKeyChangeVersionCount}, map[proof.Position]bool{}
+	finder, isChecked := audit.NewKeyChangeFinder(console.source.State), map[proof.Position]bool{}
 	for _, change := range slices.Concat(report.Changes, report.EarlierChanges) {
-		if isChecked[change.Position] || change.Operation != history.OperationInsert && change.Operation != history.OperationDelete {
+		if isChecked[change.Position] || change.OtherKey != nil || change.Operation != history.OperationInsert && change.Operation != history.OperationDelete {
 			continue
 		}
 		isChecked[change.Position] = true
-		if isFound, err := finder.hasInsertionAndDeletion(id, history.Moment{Height: change.Height, Position: change.Position}); err != nil {
+		if isFound, err := finder.HasInsertionAndDeletion(id, history.Moment{Height: change.Height, Position: change.Position}); err != nil {
 			return nil, err
 		} else if isFound {
 			return []string{fmt.Sprintf("Transaction %d both deleted and inserted rows, as an update of a primary key does. "+

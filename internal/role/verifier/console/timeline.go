@@ -33,8 +33,8 @@ type timelineEntry struct {
 	Time     proof.Timestamp `json:"time"`
 	Party    string          `json:"party,omitempty"`
 	User     string          `json:"user,omitempty"`
-	// OtherKey is the result of findOtherKey.
-	OtherKey *rowKey `json:"other_key,omitempty"`
+	// OtherKey is the result of FindOtherKey.
+	OtherKey *audit.RowKey `json:"other_key,omitempty"`
 }
 
 // startFormat encodes the height and position at which a page starts.
@@ -63,7 +63,7 @@ func (console *Console) readTimeline(ctx context.Context, request apiRequest) (*
 	page.MayOmitVersions = len(changeList.ListKeyChanges()) > 0 || !request.allowsDefinitions(changeList)
 	origins, previous := changelist.OriginReader{Ledger: source.Ledger}, history.Never
 	rowSource := changelist.NewRowSource(source.State, keys)
-	maxVersionCount, keyChanges := pageSize, keyChangeFinder{source.State, maxKeyChangeVersionCount}
+	maxVersionCount, keyChanges := pageSize, audit.NewKeyChangeFinder(source.State)
 	if request.Has("whole") {
 		maxVersionCount = 1
 	}
@@ -82,7 +82,7 @@ func (console *Console) readTimeline(ctx context.Context, request apiRequest) (*
 			changeErr = request.compareCopiedCells(described.Cells, &change, findReplacedSchema(request, changeList, &change), rowSource)
 		}
 		origin, originErr := origins.ReadOrigin(&change)
-		otherKey, keyErr := keyChanges.findOtherKey(&change)
+		otherKey, keyErr := keyChanges.FindOtherKey(&change)
 		if err := cmp.Or(changeErr, originErr, keyErr); err != nil {
 			return nil, err
 		}

@@ -1,4 +1,4 @@
-package console
+package audit
 
 import (
 	"bytes"
@@ -15,27 +15,34 @@ import (
 // maxKeyChangeVersionCount bounds the versions that one request reads to find changes of a primary key.
 const maxKeyChangeVersionCount = 50_000
 
-type rowKey struct {
+// RowKey is an encoded primary key and its text.
+type RowKey struct {
 	Key     proof.Bytes `json:"key"`
 	KeyText string      `json:"key_text"`
+	row     []byte
 }
 
-// keyChangeFinder pairs deletions with insertions. The ledger records an update of a primary key as just those two.
-type keyChangeFinder struct {
+// KeyChangeFinder pairs deletions with insertions. The ledger records an update of a primary key as just those two.
+type KeyChangeFinder struct {
 	store                 *state.Store
 	remainingVersionCount int
 }
 
-// findOtherKey returns the key of the row that the transaction of a deletion inserted, or that of an insertion deleted. If there
+// NewKeyChangeFinder returns a finder for one request.
+func NewKeyChangeFinder(store *state.Store) *KeyChangeFinder {
+	return &KeyChangeFinder{store, maxKeyChangeVersionCount}
+}
+
+// FindOtherKey returns the key of the row that the transaction of a deletion inserted, or that of an insertion deleted. If there
 // are several, it is the only one with equal values outside the key. Otherwise the result is nil.
-func (finder *keyChangeFinder) findOtherKey(change *history.Change) (*rowKey, error) {
+func (finder *KeyChangeFinder) FindOtherKey(change *history.Change) (*RowKey, error) {
 	isDeletion, row := change.Operation == history.OperationDelete, change.Row
 	if isDeletion {
 		row = change.OldRow
 	} else if change.Operation != history.OperationInsert {
 		return nil, nil
 	}
-	var candidates, equalCandidates []*rowKey
+	var candidates, equalCandidates []*RowKey
 	for other, err := range finder.store.ReadChanges([]table.ID{change.Schema.ID}, change.Height, change.Height) {
 		if finder.remainingVersionCount--; err != nil || finder.remainingVersionCount < 0 {
 			return nil, err
@@ -49,7 +56,7 @@ func (finder *keyChangeFinder) findOtherKey(change *history.Change) (*rowKey, er
 		if other.Position < change.Position || otherRow == nil || absentRow != nil {
 			continue
 		}
-		candidate := &rowKey{bytes.Clone(other.Key), keytext.NewPrimaryKey(change.Schema, other.Key).WithRow(otherRow).String()}
+		candidate := &RowKey{bytes.Clone(other.Key), keytext.NewPrimaryKey(change.Schema, other.Key).WithRow(otherRow).String(), bytes.Clone(otherRow)}
 		candidates = append(candidates, candidate)
 		if isEqual, err := haveEqualValuesOutsideKey(change.Schema, row, otherRow); err != nil {
 			return nil, err
@@ -66,8 +73,8 @@ func (finder *keyChangeFinder) findOtherKey(change *history.Change) (*rowKey, er
 	return nil, nil
 }
 
-// hasInsertionAndDeletion reports whether the transaction at moment did both in the table with id.
-func (finder *keyChangeFinder) hasInsertionAndDeletion(id table.ID, moment history.Moment) (bool, error) {
+// HasInsertionAndDeletion reports whether the transaction at moment did both in the table with id.
+func (finder *KeyChangeFinder) HasInsertionAndDeletion(id table.ID, moment history.Moment) (bool, error) {
 	var hasInsertion, hasDeletion bool
 	for change, err := range finder.store.ReadChanges([]table.ID{id}, moment.Height, moment.Height) {
 		if finder.remainingVersionCount--; err != nil || finder.remainingVersionCount < 0 || change.Position > moment.Position {
