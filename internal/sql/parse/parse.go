@@ -108,6 +108,7 @@ func ParseFirst(ctx context.Context, text string, options Options) (statement *S
 		return nil, "", err
 	}
 	statement.separateTableOptions(options)
+	statement.removeTemporaryEngine(options)
 	cursor := newCursor(statement.Text, options)
 	if statement.ImportGrant = parseImportGrant(cursor); statement.ImportGrant != nil {
 		statement.Tree = &ast.DDL{}

@@ -37,6 +37,23 @@ func (statement *Statement) separateTableOptions(options Options) {
 	statement.editText(edits)
 }
 
+// removeTemporaryEngine removes ENGINE from a temporary table without a column list. The grammar lacks that form, and the option has no effect.
+func (statement *Statement) removeTemporaryEngine(options Options) {
+	cursor := newCursor(statement.Text, options)
+	if !cursor.accept("CREATE TEMPORARY TABLE") {
+		return
+	}
+	cursor.accept("IF NOT EXISTS")
+	if cursor.advance(); cursor.accept(".") {
+		cursor.advance()
+	}
+	if start := cursor.current.offset; cursor.accept("ENGINE") {
+		if value := skipOptionValue(cursor); value.text != "" && cursor.current.matchesAny("as", "select", "with") {
+			statement.editText([]edit{{start, value.getEnd(), " "}})
+		}
+	}
+}
+
 // appendOptionEdits appends the edits for the consecutive options at lookahead, which is at the start of a clause.
 func appendOptionEdits(edits []edit, lookahead cursor) []edit {
 	if conversion := lookahead; conversion.accept("CONVERT TO") && conversion.current.matches("charset") {
