@@ -91,3 +91,8 @@ The bundle's wording first stayed, because each earlier checker would reject a n
 It only says that the same transaction did both, which stays true if a dishonest prover pairs unrelated rows.
 
 A transaction that its origin refuses before ordering has no page. No verifier ever learns of it, and reporting such refusals would add traffic to the hot rows that the refusal relieves. Its error names the winner, whose page explains that.
+
+## Firefox and ten million rows
+
+A model-run script drove Firefox 153 and Chromium 156 once over a table of 10 million rows: signing in, paging, the notice on old rows, searches by key, date and text, a timeline, two bundles and a receipt that `vinterdb-verify` accepted, and a window of 360 px.
+Neither showed a fault or a script error. The suite itself runs only in Chromium, because its library speaks no other browser's protocol. Firefox was not tried over TLS.

@@ -32,6 +32,8 @@ A join looks a shared table up by the temporary table's values, and the ledger w
 
 Confidential marks are per column and only rise. A statement can read the column that it raises (`SET a = price, b = a`), so planning repeats until no mark changes.
 
+The grammar has no table options without a column list, so `CREATE TEMPORARY TABLE t ENGINE=MEMORY SELECT ...` was a syntax error until `scripts/check_tools.py` tried it. The parser now removes that option.
+
 ## Measurements
 
 One run each, on a development network with one party, on a busy 32-core machine. The shared table has 3 million rows.
