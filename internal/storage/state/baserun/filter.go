@@ -2,6 +2,7 @@ package baserun
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -284,11 +285,12 @@ func (index *Index) LoadFilters(ctx context.Context, previous *Index) error {
 func loadPacks(ctx context.Context, packs []*filterPack) error {
 	loads, ctx := errgroup.WithContext(ctx)
 	for _, pack := range packs {
-		if ctx.Err() != nil {
-			break
-		}
 		loadSlots := pack.run.storage.loadSlots
-		loadSlots <- struct{}{}
+		select {
+		case loadSlots <- struct{}{}:
+		case <-ctx.Done(): // During an outage, background loads hold their slots until the Storage closes.
+			return cmp.Or(loads.Wait(), ctx.Err())
+		}
 		loads.Go(func() error {
 			defer func() { <-loadSlots }()
 			return retryDuringOutage(ctx, func() error { return pack.load(ctx) })

@@ -2,6 +2,7 @@ package baserun
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -256,6 +258,17 @@ func TestEvictedFiltersAreLoadedAgainAfterMisses(t *testing.T) {
 	}
 	runs[0].storage.background.Wait()
 	require.True(t, index.ExcludesKey(absent, WholeKeys))
+}
+
+func TestCanceledLoadOfFiltersDoesNotWaitForOtherLoads(t *testing.T) {
+	storage := newTestStorage(t, vfs.NewMem(), "")
+	runs, _ := writeRandomRuns(t, storage, rand.New(rand.NewPCG(5, 5)), WholeKeys, 40)
+	for range cap(storage.loadSlots) {
+		storage.loadSlots <- struct{}{}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+	defer cancel()
+	require.ErrorIs(t, ListIndexes(runs)[testSection].LoadFilters(ctx, nil), context.DeadlineExceeded)
 }
 
 // A quorum can put any directory and pages under a root. They may give wrong answers, but must not crash a node.
