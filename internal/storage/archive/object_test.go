@@ -12,8 +12,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -56,6 +59,14 @@ func (object *testObject) put(t testing.TB, store *archive.Archive, addFrame fun
 
 func openNodeArchive(t testing.TB, url string) *archive.Archive {
 	opened, err := archive.New(archive.Options{FS: vfs.Default, Directory: t.TempDir(), URL: url, CacheBytes: 4 << 20})
+	require.NoError(t, err)
+	t.Cleanup(opened.Close)
+	return opened
+}
+
+// openSharedArchive keeps its objects in /bucket.
+func openSharedArchive(t testing.TB, disk vfs.FS) *archive.Archive {
+	opened, err := archive.New(archive.Options{FS: disk, Directory: "/local", URL: "file:///bucket"})
 	require.NoError(t, err)
 	t.Cleanup(opened.Close)
 	return opened
@@ -114,25 +125,42 @@ func TestSiblingsShareAnObjectInS3(t *testing.T) {
 	}
 }
 
-func TestReadersShareRequestsAndResumeAfterAnOutage(t *testing.T) {
+// The clock is virtual, because a request that takes a second is repeated, and a reader then stops waiting for a prefetch.
+func TestReadersShareRequests(t *testing.T) {
+	object := newTestObject(200, 4000)
+	synctest.Test(t, func(t *testing.T) {
+		store := openSharedArchive(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt {
+				time.Sleep(time.Millisecond) // All readers start meanwhile.
+			}
+			return nil
+		})))
+		require.NoError(t, object.put(t, store, (*archive.ObjectBuilder).AddRawFrame))
+		initialCount := store.CountReads()
+		store.PrefetchFrames(&object.Object, 0, 100)
+		var readers sync.WaitGroup
+		for index := range 400 {
+			readers.Go(func() {
+				actual, err := store.ReadFrame(&object.Object, index%101)
+				assert.NoError(t, err)
+				assert.Equal(t, object.frames[index%101], actual)
+			})
+		}
+		readers.Wait()
+		require.Equal(t, initialCount+2, store.CountReads())
+	})
+}
+
+func TestReadsResumeAfterAnOutage(t *testing.T) {
 	server, object := archivetest.StartS3Server(t), newTestObject(200, 4000)
 	store := openNodeArchive(t, server.URL)
 	require.NoError(t, object.put(t, store, (*archive.ObjectBuilder).AddFrame))
-	server.RequestCount.Store(0)
-	store.PrefetchFrames(&object.Object, 0, 100)
-	var readers sync.WaitGroup
-	for index := range 400 {
-		readers.Go(func() {
-			actual, err := store.ReadFrame(&object.Object, index%101)
-			assert.NoError(t, err)
-			assert.Equal(t, object.frames[index%101], actual)
-		})
-	}
-	readers.Wait()
-	require.EqualValues(t, 2, server.RequestCount.Load())
+	actual, err := store.ReadFrame(&object.Object, 100)
+	require.NoError(t, err)
+	require.Equal(t, object.frames[100], actual)
 
 	server.IsDown.Store(true)
-	_, err := store.ReadFrame(&object.Object, 150)
+	_, err = store.ReadFrame(&object.Object, 150)
 	require.ErrorIs(t, err, archive.ErrUnavailable)
 	require.ErrorIs(t, object.put(t, store, (*archive.ObjectBuilder).AddFrame), archive.ErrUnavailable)
 	server.IsDown.Store(false)

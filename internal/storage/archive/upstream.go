@@ -80,7 +80,7 @@ func newPendingList(source proof.NodeID, names []string) *pendingList {
 func (archive *Archive) SetPending(ctx context.Context, source proof.NodeID, names []string) error {
 	listName := archive.upstream.Load().ListName
 	if len(names) == 0 {
-		archive.pending.Store(nil)
+		defer archive.pending.Store(nil) // Before the removal, a read of a missing object would load the list again.
 		return archive.RemoveObject(ctx, listName)
 	}
 	var builder ObjectBuilder
@@ -137,16 +137,22 @@ func (archive *Archive) CountPending() int {
 
 // readMissingRange is for an object that the remote archive lacks.
 func (archive *Archive) readMissingRange(ctx context.Context, name string, offset int64, length int) ([]byte, error) {
-	if !sharedNamePattern.MatchString(name) {
+	if archive.upstream.Load() == nil || !sharedNamePattern.MatchString(name) {
 		return nil, newMissingObjectError(name)
 	} else if err := archive.LoadPending(ctx); errors.Is(err, ErrUnavailable) {
 		return nil, err
 	}
-	list := archive.pending.Load()
-	if list == nil || !archive.isPending(name) {
-		return nil, newMissingObjectError(name)
+	if list := archive.pending.Load(); list != nil && archive.isPending(name) {
+		return archive.readUpstream(ctx, list.source, name, offset, length)
 	}
-	return archive.readUpstream(ctx, list.source, name, offset, length)
+	// CopyPending may have copied the object and deleted the list since the first read.
+	data, err := archive.readWithTimeout(ctx, name, offset, length)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, newMissingObjectError(name)
+	} else if err != nil {
+		return nil, newUnavailableError(err)
+	}
+	return data, nil
 }
 
 func (archive *Archive) readUpstream(ctx context.Context, source proof.NodeID, name string, offset int64, length int) (data []byte, _ error) {

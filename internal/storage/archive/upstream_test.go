@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
@@ -73,4 +77,28 @@ func TestPendingObjectsAreReadFromUpstreamUntilTheyAreCopied(t *testing.T) {
 	for _, object := range []*testObject{removed, lost} {
 		require.ErrorIs(t, checkObject(openNode(), object), archive.ErrObjectMissing)
 	}
+}
+
+func TestReadThatOverlapsTheEndOfTheCopyFindsTheObject(t *testing.T) {
+	source, disk, object := openNodeArchive(t, ""), vfs.NewMem(), newTestObject(3, 100)
+	object.Name = archive.NewObjectName("versions", [32]byte{})
+	require.NoError(t, object.put(t, source, (*archive.ObjectBuilder).AddRawFrame))
+	openNode := func(fileSystem vfs.FS) *archive.Archive {
+		opened := openSharedArchive(t, fileSystem)
+		opened.SetUpstream(archive.Upstream{ListName: archive.NewObjectName("pending", [32]byte{}), ReadRange: func(ctx context.Context, _ proof.NodeID, name string, offset int64, length int) ([]byte, error) {
+			return source.ExportRange(ctx, name, uint64(offset), uint64(length))
+		}})
+		return opened
+	}
+	verifier := openNode(disk)
+	require.NoError(t, verifier.SetPending(t.Context(), 1, []string{string(object.Name)}))
+	var copyOnce sync.Once
+	replica := openNode(errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Path == "/bucket/vinterdb-archive" { // A read checks the marker once it has missed its object.
+			copyOnce.Do(func() { assert.NoError(t, verifier.CopyPending(t.Context())) })
+		}
+		return nil
+	})))
+	require.NoError(t, replica.CheckObject(t.Context(), &object.Object, len(object.frames)))
+	require.Zero(t, verifier.CountPending())
 }
