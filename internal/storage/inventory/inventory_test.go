@@ -9,9 +9,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
@@ -91,12 +91,19 @@ func TestAlteredInventoryIsRefused(t *testing.T) {
 
 func TestInventoryWaitsForTheUploadOfSealedFiles(t *testing.T) {
 	disk := vfs.NewMem()
-	location, first, second := newLocation(t, disk, "secret"), map[string][]byte{"file": {1}}, map[string][]byte{"file": {2}}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	canceledAtWait := errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpStat && strings.HasSuffix(operation.Path, ".zst") {
+			cancel()
+		}
+		return nil
+	}))
+	location, first, second := newLocation(t, canceledAtWait, "secret"), map[string][]byte{"file": {1}}, map[string][]byte{"file": {2}}
 	publisher, err := NewPublisher(t.Context(), *location)
 	require.NoError(t, errors.Join(err, publishFiles(t.Context(), publisher, first), location.Archive.Seal(t.Context(), "/segment", []byte("batches"))))
-	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
-	defer cancel()
-	require.ErrorIs(t, publishFiles(ctx, publisher, second), context.DeadlineExceeded)
+	require.NoError(t, ctx.Err())
+	require.ErrorIs(t, publishFiles(ctx, publisher, second), context.Canceled)
 	requireFiles(t, location, first)
 	require.NoError(t, errors.Join(location.Archive.Upload(t.Context()), publishFiles(t.Context(), publisher, second)))
 	requireFiles(t, location, second)
