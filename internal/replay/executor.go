@@ -36,6 +36,8 @@ type executor struct {
 	cannotScan bool
 	// isPredicting is set for a speculative executor that stages a whole transaction.
 	isPredicting bool
+	// prestager is nil unless it contains this executor.
+	prestager *prestager
 
 	// The current batch.
 	reader     rowReader
@@ -50,7 +52,8 @@ type executor struct {
 	serialReader     serialReader
 	progress         progress
 	// stallTime is the time that the batch has waited for the disk.
-	stallTime time.Duration
+	stallTime      time.Duration
+	prestagedCount int
 
 	// The current changes.
 	position proof.Position
@@ -81,7 +84,7 @@ type executor struct {
 }
 
 func (executor *executor) beginBatch(writer *state.Writer, prepared *Prepared) {
-	executor.writer, executor.serialReader = writer, serialReader{writer, executor}
+	executor.writer, executor.serialReader, executor.prestagedCount = writer, serialReader{writer, executor}, 0
 	executor.hasTableChanges, executor.stallTime, executor.progress = false, 0, progress{prepared: prepared, gaps: &executor.gaps}
 	executor.beginReading(&executor.serialReader, writer.Catalog(), prepared)
 	if !memorybudget.ShouldReuseBuffer() {

@@ -29,3 +29,10 @@ func (prepared *Prepared) DropDerivedRows() {
 		}
 	}
 }
+
+// WaitForRows returns once the preparation has ended in the background too.
+func (prepared *Prepared) WaitForRows() {
+	if prepared.rowsLoaded != nil {
+		<-prepared.rowsLoaded
+	}
+}

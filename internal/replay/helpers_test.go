@@ -3,6 +3,7 @@ package replay_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -152,10 +153,14 @@ func requireReproducible(t testing.TB, ledger *replaytest.Ledger, seed uint64) {
 	}
 }
 
-// replayBatches applies the batches one by one, after speculation and without derived rows, if workerCount is 1, and otherwise in the pipeline.
+// replayBatches applies the batches one by one, after speculation and without derived rows or prestaging, if workerCount is 1, and otherwise in the pipeline.
 func replayBatches(t testing.TB, ledger *replaytest.Ledger, store *state.Store, workerCount, end int) {
 	t.Helper()
-	replayer, err := replay.New(store, ledger.Genesis, replay.Options{WorkerCount: workerCount, MinOverlapBytes: 1, MinGapScanTime: time.Nanosecond, RewindPause: 2})
+	options := replay.Options{WorkerCount: workerCount, MinOverlapBytes: 1, MinGapScanTime: time.Nanosecond, RewindPause: 2, MinPrestagedWrites: 1}
+	if workerCount == 1 {
+		options.MinPrestagedWrites = math.MaxInt
+	}
+	replayer, err := replay.New(store, ledger.Genesis, options)
 	require.NoError(t, err)
 	readBatch := newBatchSource(ledger, proof.Height(end))
 	var results []*replay.Result

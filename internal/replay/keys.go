@@ -20,6 +20,11 @@ func newFullPrefix(schema *table.Schema, index *table.Index) indexPrefix {
 	return indexPrefix{schema, index, len(index.Columns)}
 }
 
+// isUniqueKey reports whether prefix is a whole unique secondary index.
+func (prefix indexPrefix) isUniqueKey() bool {
+	return prefix.index.ID != table.PrimaryIndex && prefix.index.Unique && prefix.columnCount == len(prefix.index.Columns)
+}
+
 // encodePrefix returns the key encoding of the prefix's columns in row. It returns nil if row is absent or
 // one of them is NULL, which exempts a row from unique and foreign keys. The result is valid until the
 // staged changes are committed or discarded.

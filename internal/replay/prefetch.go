@@ -32,21 +32,26 @@ type rowRequester struct {
 	keyBuffer []byte
 }
 
-// prefetchRows continues in the background if it must wait for the disk.
-func (replayer *Replayer) prefetchRows(prepared *Prepared) {
+// prefetchRows also prestages bulk inserts. It continues in the background if it must wait for the disk.
+func (replayer *Replayer) prefetchRows(prepared *Prepared, workerCount int) {
 	prepared.prefetcher = replayer.store.NewPrefetcher()
 	requester := rowRequester{store: replayer.store, catalog: prepared.assumedCatalog, sink: prepared.prefetcher, plans: &replayer.insertPlans}
 	rules, oldestSnapshot := prepared.Batch.Header.Rules(), proof.Height(replayer.oldestSnapshot.Load())
 	for i := range prepared.submissions {
 		submission := &prepared.submissions[i]
 		for j := range submission.bodies {
-			requester.requestBody(&submission.bodies[j], submission.party.ID, rules, oldestSnapshot)
+			body := &submission.bodies[j]
+			if canPrestage(body, prepared.assumedCatalog, replayer.options.MinPrestagedWrites) {
+				body.isPrestageable, prepared.hasPrestageableBody = true, true
+			}
+			requester.requestBody(body, submission.party.ID, rules, oldestSnapshot)
 		}
 		submission.requestCount = prepared.prefetcher.CountRequests()
 	}
 	uncached := prepared.prefetcher.LoadCachedRows()
 	if len(uncached) == 0 {
 		replayer.speculator.addBatch(prepared)
+		replayer.prestageBodies(prepared, workerCount)
 		return
 	}
 	prepared.countUncachedRows(uncached)
@@ -56,6 +61,7 @@ func (replayer *Replayer) prefetchRows(prepared *Prepared) {
 	}
 	if !replayer.store.IsDiskSlow() {
 		loadRows()
+		replayer.prestageBodies(prepared, workerCount)
 		return
 	}
 	prepared.rowsLoaded = make(chan struct{})
@@ -67,6 +73,7 @@ func (replayer *Replayer) prefetchRows(prepared *Prepared) {
 		if loadRows(); replayer.store.HasSpareReads() {
 			prepared.readLatency = time.Since(startTime)
 		}
+		replayer.prestageBodies(prepared, workerCount)
 	}()
 }
 
@@ -128,7 +135,7 @@ func (requester *rowRequester) requestRows(body *preparedBody, isOld bool) {
 		for j := range body.Tables[i].Writes {
 			if derived := &derivedRows[j]; derived.schema != nil {
 				requester.requestParents(derived, body.Tables[i].Writes[j].Key)
-				if requester.store != nil && len(body.derivedRows) < 2*minRowsPerWorker { // precheckUniqueKeys uses several cores.
+				if requester.store != nil && !body.isPrestageable && len(body.derivedRows) < 2*minRowsPerWorker { // precheckUniqueKeys uses several cores.
 					derived.findAbsences(requester.store, body.Tables[i].Writes[j].Key)
 				}
 			}

@@ -18,6 +18,10 @@ func (executor *executor) visitPrefixEntries(prefix indexPrefix, value []byte, v
 	if err := executor.chargeWork(workPerScan); err != nil {
 		return err
 	}
+	if executor.prestager != nil && prefix.isUniqueKey() {
+		executor.prestager.assumeAbsence(prefix, value)
+		return nil
+	}
 	executor.boundBuffer = table.AppendPrefixEnd(append(executor.boundBuffer[:0], value...))
 	cursor := prefixCursor{executor: executor, schema: prefix.schema, unread: state.Range{Index: prefix.index.ID, Lower: value, Upper: executor.boundBuffer}}
 	cursor.includesTombstones = prefix.index.ID == table.PrimaryIndex && !executor.rules.SkipsDeletedChildren()
@@ -26,7 +30,7 @@ func (executor *executor) visitPrefixEntries(prefix indexPrefix, value []byte, v
 	}
 	if executor.cannotScan {
 		defer executor.reportStall(executor.store.StartStallTimer())
-		if cursor.isUniqueKey(prefix) && executor.writer.IsUniqueKeyAbsent(prefix.schema, prefix.index, value) {
+		if prefix.isUniqueKey() && executor.writer.IsUniqueKeyAbsent(prefix.schema, prefix.index, value) {
 			return nil
 		}
 		return errNeedsScan
@@ -78,13 +82,9 @@ type prefixCursor struct {
 	lastKey  []byte
 }
 
-func (cursor *prefixCursor) isUniqueKey(prefix indexPrefix) bool {
-	return prefix.index.ID != table.PrimaryIndex && prefix.index.Unique && prefix.columnCount == len(prefix.index.Columns)
-}
-
 // excludesUniqueKey is true if the cursor's range is one key of a unique index, and is empty without a scan.
 func (cursor *prefixCursor) excludesUniqueKey(prefix indexPrefix) (bool, error) {
-	if !cursor.isUniqueKey(prefix) {
+	if !prefix.isUniqueKey() {
 		return false, nil
 	}
 	sought := indexGap{cursor.schema.ID, prefix.index.ID, cursor.unread.Lower, cursor.unread.Upper}

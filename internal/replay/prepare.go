@@ -27,6 +27,8 @@ type Prepared struct {
 	uncachedCounts map[proof.PartyID]int
 	readLatency    time.Duration
 	witnessWaits   []PartyWait
+	// hasPrestageableBody says that some preparedBody isPrestageable.
+	hasPrestageableBody bool
 	// runningTaskCount is guarded by the speculator's mutex.
 	runningTaskCount int
 	// decoders own the lists in the bodies.
@@ -66,6 +68,9 @@ type preparedBody struct {
 	ledgerBytes int
 	// firstTask is the index of the first write in the batch's taskList, if there is one.
 	firstTask int
+	// prestaged may be set if isPrestageable.
+	isPrestageable bool
+	prestaged      *prestager
 }
 
 // Each of these is about half a millisecond of work. That keeps a usual batch on
@@ -114,7 +119,7 @@ func (replayer *Replayer) prepareBatch(batch *proof.Batch, membership *proof.Mem
 	}
 	prepareSubmissions(prepared.decoders[0])
 	pendingSubmissions.Wait()
-	replayer.prefetchRows(prepared)
+	replayer.prefetchRows(prepared, workerCount)
 	prepared.duration = time.Since(startTime)
 	return prepared
 }

@@ -32,6 +32,8 @@ type Options struct {
 	MinGapScanTime time.Duration
 	// MaxPrefixRowBytes bounds the cache of the rows that rules read through an index. The default is 8 MiB.
 	MaxPrefixRowBytes int
+	// MinPrestagedWrites is the number of inserts from which a transaction is staged before the serial stage. The default is 256.
+	MinPrestagedWrites int
 	// RewindPause is the number of heights that are not executed early after a rewind. The default is 4,096.
 	RewindPause proof.Height
 }
@@ -68,6 +70,8 @@ type Result struct {
 	ReadLatency time.Duration
 	// SubmissionDurations has the part of Durations.Execute that each submission took.
 	SubmissionDurations []time.Duration
+	// PrestagedCount is the number of transactions whose writes were staged before the serial stage.
+	PrestagedCount int
 	// WasPreparedEarly says that the batch came from OfferEarlyBatch, and WasExecutedEarly that its execution began before it was read.
 	WasPreparedEarly, WasExecutedEarly bool
 	// FollowsRewind says that replay has undone another batch of this height.
@@ -88,6 +92,7 @@ func New(store *state.Store, genesis *proof.Genesis, options Options) (*Replayer
 		options.WorkerCount = runtime.GOMAXPROCS(0)
 	}
 	options.MinOverlapBytes, options.RewindPause = cmp.Or(options.MinOverlapBytes, defaultMinOverlapBytes), cmp.Or(options.RewindPause, defaultRewindPause)
+	options.MinPrestagedWrites = cmp.Or(options.MinPrestagedWrites, defaultMinPrestagedWrites)
 	replayer := &Replayer{
 		store: store, speculator: newSpeculator(store), genesisDatabases: genesis.Databases, options: options,
 		decoderPool: sync.Pool{New: func() any { return new(bodyDecoder) }},
@@ -186,6 +191,7 @@ func (replayer *Replayer) executeBatch(batch *openBatch) (err error) {
 	replayer.releaseBodies(batch.prepared)
 	batch.result.Durations = StageDurations{Prepare: batch.prepared.duration, Execute: time.Since(timer.StartTime) - batch.verdictWait}
 	batch.result.DiskWait += replayer.executor.stallTime
+	batch.result.PrestagedCount = replayer.executor.prestagedCount
 	replayer.oldestSnapshot.Store(uint64(replayer.executor.window.getOldestSnapshot()))
 	return nil
 }

@@ -59,7 +59,7 @@ func (executor *executor) stageTransaction(transaction *proof.Transaction, body 
 	if len(body.Commands) > 0 {
 		affectedRows, err = executor.stageCommands(body.Commands)
 	} else {
-		affectedRows, err = executor.stageWrites(&body.Body, body.derivedRows)
+		affectedRows, err = executor.stageBody(body)
 	}
 	if err != nil || len(transaction.IdempotencyKey) == 0 {
 		return affectedRows, err

@@ -67,6 +67,15 @@ func (prefetcher *Prefetcher) LoadRows() {
 	_ = slotLoader{store: store, base: prefetcher.base, readSlots: store.prefetchSlots}.loadSlots(prefetcher.slots.slots, maxEarlyPrefetchBytes)
 }
 
+// GetLoaded is as in Writer, on the Prefetcher's snapshot. Concurrent calls are safe.
+func (prefetcher *Prefetcher) GetLoaded(id table.ID, key []byte) (row Row, isLoaded bool) {
+	target := prefetcher.base.getCounts(id).table
+	if target == nil {
+		return Row{}, true
+	}
+	return prefetcher.slots.findSlot(target, key, target.hashKey(key)).getRow()
+}
+
 // HasSpareReads reports whether the Prefetchers use at most half of their concurrent reads.
 func (store *Store) HasSpareReads() bool { return len(store.prefetchSlots) <= maxPrefetchReads/2 }
 
@@ -100,9 +109,13 @@ func (writer *Writer) GetLoaded(id table.ID, key []byte) (row Row, isLoaded bool
 	if target == nil {
 		return Row{}, true
 	}
-	slot := writer.getSlot(target, key)
-	if slot.row.Data == nil {
-		return Row{}, slot.isLoaded
+	return writer.getSlot(target, key).getRow()
+}
+
+// getRow accepts a nil receiver.
+func (slot *keySlot) getRow() (row Row, isLoaded bool) {
+	if slot == nil || slot.row.Data == nil {
+		return Row{}, slot != nil && slot.isLoaded
 	}
 	return slot.row, slot.isLoaded
 }

@@ -67,8 +67,8 @@ func (pending *pendingKeys) hashKey(target *tableStore, schema *table.Schema, in
 
 // coversIndex reports whether the writes were hashed for an index of schema. An index keeps its keys as long as its ID.
 func (pending *pendingKeys) coversIndex(schema *table.Schema, id table.IndexID) bool {
-	if pending.schema == nil || pending.schema == schema {
-		return true
+	if pending.isIncomplete || pending.schema == nil || pending.schema == schema {
+		return !pending.isIncomplete
 	}
 	index := pending.schema.GetIndex(id)
 	return index != nil && index.Unique
@@ -81,5 +81,5 @@ func (buffers *batchBuffers) mayHaveUniqueKey(target *tableStore, schema *table.
 	}
 	pending := &batch.uniqueKeys
 	pending.hashRemainingRows(target)
-	return pending.hashes.hasHash(hash) || pending.isIncomplete || !pending.coversIndex(schema, id)
+	return pending.hashes.hasHash(hash) || !pending.coversIndex(schema, id)
 }

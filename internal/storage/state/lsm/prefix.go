@@ -23,6 +23,18 @@ func (db *DB) IsPrefixKnownAbsent(space Space, prefix []byte, valueCount int) bo
 	return db.isPrefixLocallyAbsent(space, prefix, valueCount) && db.getBaseSpace(space).isKnownAbsent(prefix, valueCount)
 }
 
+// SeekPrefixAbsence is IsPrefixKnownAbsent, which also seeks in the local runs unless that has ever been slow. An error counts as false.
+func (db *DB) SeekPrefixAbsence(space Space, prefix []byte, valueCount int) bool {
+	if !db.isPrefixLocallyAbsent(space, prefix, valueCount) {
+		if db.HadLongSeek(space) {
+			return false
+		} else if found, err := db.hasLocalPrefix(space, prefix, valueCount); found || err != nil {
+			return false
+		}
+	}
+	return db.getBaseSpace(space).isKnownAbsent(prefix, valueCount)
+}
+
 func (db *DB) isPrefixLocallyAbsent(space Space, prefix []byte, valueCount int) bool {
 	content := db.getSpace(space)
 	if content == nil || content.filter.excludesKey(prefix, valueCount) {
