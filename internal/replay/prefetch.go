@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/format/catalog"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/storage/state"
@@ -37,6 +36,7 @@ func (replayer *Replayer) prefetchRows(prepared *Prepared, workerCount int) {
 	prepared.prefetcher = replayer.store.NewPrefetcher()
 	requester := rowRequester{store: replayer.store, catalog: prepared.assumedCatalog, sink: prepared.prefetcher, plans: &replayer.insertPlans}
 	rules, oldestSnapshot := prepared.Batch.Header.Rules(), proof.Height(replayer.oldestSnapshot.Load())
+	prepared.bodies = make([]*preparedBody, 0, len(prepared.Batch.TransactionHashes))
 	for i := range prepared.submissions {
 		submission := &prepared.submissions[i]
 		for j := range submission.bodies {
@@ -45,6 +45,8 @@ func (replayer *Replayer) prefetchRows(prepared *Prepared, workerCount int) {
 				body.isPrestageable, prepared.hasPrestageableBody = true, true
 			}
 			requester.requestBody(body, submission.party.ID, rules, oldestSnapshot)
+			body.index, body.requestCount = len(prepared.bodies), prepared.prefetcher.CountRequests()
+			prepared.bodies = append(prepared.bodies, body)
 		}
 		submission.requestCount = prepared.prefetcher.CountRequests()
 	}
@@ -196,35 +198,3 @@ func (requester *rowRequester) requestRow(id table.ID, key []byte, hint txbody.H
 
 func isValidKeyLength(key []byte) bool { return len(key) > 0 && len(key) <= table.MaxKeyLength }
 
-// prefetchSubmissions starts loading the submissions after the first, which another core may have prepared, into the CPU cache.
-// Each is one pointer further along than the next.
-func prefetchSubmissions(submissions []preparedSubmission) {
-	const maxBodyCount, maxElementCount, maxEncodedBytes = 8, 4, 2048
-	for distance := 1; distance < min(len(submissions), 4); distance++ {
-		submission := &submissions[distance]
-		bodies := submission.bodies[:min(len(submission.bodies), maxBodyCount)]
-		switch distance {
-		case 3:
-			cpucache.PrefetchValue(submission.Submission)
-			cpucache.PrefetchSlice(bodies)
-		case 2:
-			cpucache.PrefetchSlice(submission.Transactions[:len(bodies)])
-			for i := range bodies {
-				cpucache.PrefetchSlice(bodies[i].Tables[:min(len(bodies[i].Tables), maxElementCount)])
-				cpucache.PrefetchSlice(bodies[i].derivedRows[:min(len(bodies[i].derivedRows), maxElementCount)])
-			}
-		default:
-			cpucache.PrefetchBytes(submission.Encoded[:min(len(submission.Encoded), maxEncodedBytes)])
-			for i := range bodies {
-				body := &bodies[i]
-				cpucache.PrefetchBytes(body.idempotencyKey.BucketRowKey)
-				for j := range min(len(body.Tables), maxElementCount) {
-					cpucache.PrefetchSlice(body.Tables[j].Writes[:min(len(body.Tables[j].Writes), maxElementCount)])
-				}
-				for j := range min(len(body.derivedRows), maxElementCount) {
-					cpucache.PrefetchBytes(body.derivedRows[j].entries)
-				}
-			}
-		}
-	}
-}

@@ -19,6 +19,8 @@ type Prepared struct {
 	Batch       *proof.Batch
 	membership  *proof.Membership
 	submissions []preparedSubmission
+	// bodies has those of all submissions, in order.
+	bodies []*preparedBody
 	// assumedCatalog is the one under which the inserts were resolved.
 	assumedCatalog *catalog.Catalog
 	prefetcher     *state.Prefetcher
@@ -59,6 +61,9 @@ type preparedSubmission struct {
 
 type preparedBody struct {
 	txbody.Body
+	transaction *proof.Transaction
+	// index is that in Prepared.bodies, and requestCount the number of keys that the batch has requested up to the end of this body.
+	index, requestCount int
 	// rejection is set if the body is malformed or exceeds a limit. Body is then empty.
 	rejection      error
 	idempotencyKey catalog.IdempotencyKey
@@ -132,7 +137,7 @@ func (replayer *Replayer) releaseBodies(prepared *Prepared) {
 	for _, decoder := range prepared.decoders {
 		replayer.releaseDecoder(decoder)
 	}
-	prepared.submissions, prepared.decoders, prepared.prefetcher = nil, nil, nil
+	prepared.submissions, prepared.bodies, prepared.decoders, prepared.prefetcher = nil, nil, nil, nil
 }
 
 func (replayer *Replayer) releaseDecoder(decoder *bodyDecoder) {
@@ -155,6 +160,7 @@ func (prepared *Prepared) prepareGroup(start, end int, decoder *bodyDecoder, wor
 		*submission = prepareSubmission(&prepared.Batch.Submissions[i], decoder.signatureChecks[i-start].IsValid, prepared.membership, decoder)
 		for j := range submission.bodies {
 			transaction := &submission.Transactions[j]
+			submission.bodies[j].transaction = transaction
 			submission.bodies[j].ledgerBytes = transaction.EncodedSize() + countPayloadBytes(transaction.Attachments)
 			if key := transaction.IdempotencyKey; len(key) > 0 {
 				submission.bodies[j].idempotencyKey = decoder.buildIdempotencyKey(submission.party.ID, key)

@@ -239,7 +239,6 @@ func (replayer *Replayer) computeOutcomes(batch *openBatch) (outcomes []proof.Ou
 	result.SubmissionDurations = make([]time.Duration, len(prepared.submissions))
 	startTime, elapsed := time.Now().Add(-batch.verdictWait), time.Duration(0)
 	for i := range prepared.submissions {
-		prefetchSubmissions(prepared.submissions[i:])
 		if outcomes, err = executor.executeSubmission(outcomes, &prepared.submissions[i], result.Submissions[i]); err != nil {
 			return nil, err
 		}

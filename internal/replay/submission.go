@@ -94,6 +94,7 @@ func (executor *executor) executeSubmission(outcomes []proof.Outcome, submission
 			outcomes = append(outcomes, proof.Outcome{Code: proof.OutcomeSubmissionRejected, Detail: status.String()})
 			continue
 		}
+		executor.prefetchBodies(executor.progress.prepared.bodies[submission.bodies[i].index:])
 		position := executor.header.FirstPosition + proof.Position(len(outcomes))
 		outcome, err := executor.executeTransaction(position, &submission.Transactions[i], &submission.bodies[i])
 		if err != nil {

@@ -103,6 +103,28 @@ func (writer *Writer) AdoptRows(prefetcher *Prefetcher) error {
 	return writer.Prefetch()
 }
 
+// listRequestedSlots returns the first few slots of the adopted requests [start, end).
+func (writer *Writer) listRequestedSlots(start, end int) []keySlot {
+	const maxSlotCount = 8
+	return writer.buffers.slots.slots[start:min(end, start+maxSlotCount)]
+}
+
+// PrefetchSlots starts loading what AdoptRows has for the requests [start, end) into the CPU cache.
+func (writer *Writer) PrefetchSlots(start, end int) {
+	cpucache.PrefetchSlice(writer.listRequestedSlots(start, end))
+}
+
+// PrefetchRows follows PrefetchSlots, and loads their rows.
+func (writer *Writer) PrefetchRows(start, end int) {
+	const maxRowBytes = 256
+	slots := writer.listRequestedSlots(start, end)
+	for index := range slots {
+		if row := slots[index].row.Data; row != nil {
+			cpucache.PrefetchBytes(row[:min(len(row), maxRowBytes)])
+		}
+	}
+}
+
 // GetLoaded is Get if that needs no lookup in the store. Otherwise isLoaded is false.
 func (writer *Writer) GetLoaded(id table.ID, key []byte) (row Row, isLoaded bool) {
 	target := writer.findTable(id)
