@@ -5,6 +5,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/base/memorybudget"
+	"github.com/vinterhall/vinterdb/internal/storage/state/overlay"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
 
@@ -83,7 +84,7 @@ func (store *Store) HasSpareReads() bool { return len(store.prefetchSlots) <= ma
 // It must be the batch's first access.
 func (writer *Writer) AdoptRows(prefetcher *Prefetcher) error {
 	writer.buffers.slots, prefetcher.slots = prefetcher.slots, writer.buffers.slots
-	slots, layers, loadedHeight := writer.buffers.slots.slots, writer.store.layers.Load(), prefetcher.base.height
+	slots, hints, loadedHeight := writer.buffers.slots.slots, primaryHints{buffer: writer.store.layers.Load().active}, prefetcher.base.height
 	prefetcher.store, prefetcher.base = nil, nil
 	if memorybudget.ShouldReuseBuffer() {
 		prefetcherPool.Put(prefetcher)
@@ -92,9 +93,9 @@ func (writer *Writer) AdoptRows(prefetcher *Prefetcher) error {
 		slot := &slots[index]
 		if loadedHeight != writer.base.height {
 			if ahead := index + cpucache.GroupLength/2; ahead < len(slots) && !slots[ahead].hasVersion {
-				layers.active.getChanges(slots[ahead].getSpace()).GetHints().Prefetch(slots[ahead].hash)
+				hints.findHints(&slots[ahead]).Prefetch(slots[ahead].hash)
 			}
-			if loadedHeight < layers.active.baseHeight || !slot.isCurrent(layers.active) {
+			if loadedHeight < hints.buffer.baseHeight || !slot.isCurrent(&hints) {
 				slot.newestVersion = newestVersion{}
 			}
 		}
@@ -142,10 +143,27 @@ func (slot *keySlot) getRow() (row Row, isLoaded bool) {
 	return slot.row, slot.isLoaded
 }
 
-// isCurrent is true only if no committed batch has written the key since the slot was loaded. All those batches must be in changes.
-func (slot *keySlot) isCurrent(changes *indexBuffer) bool {
+// primaryHints caches the hint tables of an index buffer's primary indexes. One that it found to be nil lacks only later batches.
+type primaryHints struct {
+	buffer *indexBuffer
+	recent [16]struct {
+		table *tableStore
+		hints *overlay.HintTable
+	}
+}
+
+func (cache *primaryHints) findHints(slot *keySlot) *overlay.HintTable {
+	recent := &cache.recent[slot.table.id%table.ID(len(cache.recent))]
+	if recent.table != slot.table {
+		recent.table, recent.hints = slot.table, cache.buffer.getChanges(slot.getSpace()).GetHints()
+	}
+	return recent.hints
+}
+
+// isCurrent is true only if no committed batch has written the key since the slot was loaded. All those batches must be in hints.
+func (slot *keySlot) isCurrent(hints *primaryHints) bool {
 	if !slot.hasVersion {
-		_, isWritten := changes.getChanges(slot.getSpace()).GetHints().Get(slot.hash)
+		_, isWritten := hints.findHints(slot).Get(slot.hash)
 		return !isWritten
 	}
 	isLive, _ := slot.table.bitmap.IsSet(uint64(slot.row.Index)) // The repeated lookup reports an error that matters.

@@ -118,15 +118,20 @@ func (writer *Writer) WaitForPrevious() error {
 type recentTable struct {
 	id    table.ID
 	table *tableStore
+	batch *tableBatch // nil until a Put.
 }
 
 // findTable returns nil for a table without versions.
 func (writer *Writer) findTable(id table.ID) *tableStore {
+	return writer.findRecentTable(id).table
+}
+
+func (writer *Writer) findRecentTable(id table.ID) *recentTable {
 	recent := &writer.recentTables[id%table.ID(len(writer.recentTables))]
 	if recent.id != id {
-		*recent = recentTable{id, writer.store.tables[id]}
+		*recent = recentTable{id: id, table: writer.store.tables[id]}
 	}
-	return recent.table
+	return recent
 }
 
 // Height returns the height of the batch.
@@ -155,7 +160,11 @@ func (writer *Writer) Put(id table.ID, schema *table.Schema, write Write) (proof
 	if err != nil {
 		return 0, err
 	}
-	batch := writer.buffers.useTable(target)
+	recent := writer.findRecentTable(id)
+	if recent.batch == nil {
+		recent.batch = writer.buffers.useTable(target)
+	}
+	batch := recent.batch
 	if schema != nil && write.Data != nil {
 		batch.uniqueKeys.addRow(target, schema, &write)
 	}
