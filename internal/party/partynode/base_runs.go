@@ -38,6 +38,14 @@ func (partyNode *Node) chooseBaseRunRole() state.BaseRunRole {
 	return state.IgnoresBaseRuns
 }
 
+func (partyNode *Node) getBatchAge(height proof.Height) time.Duration {
+	header, err := partyNode.Ledger.ReadHeader(height)
+	if err != nil {
+		return 0
+	}
+	return partyNode.runtime.Now().Sub(header.Timestamp.Time())
+}
+
 func (partyNode *Node) registerBaseRunMetrics() {
 	runtime, store := partyNode.runtime, partyNode.State
 	runtime.RegisterGauge("boundaries", "Bases that have ended.", func() float64 { return float64(store.Snapshot().VersionCount(catalog.BasesID)) })

@@ -110,6 +110,7 @@ func (partyNode *Node) getStateOptions() state.Options {
 		BeforeSync:    func(proof.Height) error { return partyNode.Ledger.Sync() },
 		ChunkBytes:    partyNode.chooseChunkBytes(), Archive: runtime.Archive, History: partyNode.history.GetSource(verifierclient.HistoryState),
 		BaseRunRole: partyNode.chooseBaseRunRole(), FetchRunFrames: partyNode.getStateClient().FetchRunFrames, OnRunDamage: partyNode.raiseStateAlarm,
+		GetBatchAge: partyNode.getBatchAge,
 	}
 }
 

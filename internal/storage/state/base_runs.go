@@ -82,6 +82,9 @@ func (runs *BaseRuns) load(store *Store) error {
 	runs.store, runs.storage = store, baserun.NewStorage(baserun.Options{
 		FS: store.disk.FS, Directory: options.FS.PathJoin(options.Directory, "base-runs"), Archive: options.Archive, OnRead: store.recordPageRead,
 		Witnesses: &store.witnesses.cache, Fetch: options.FetchRunFrames, OnDamage: options.OnRunDamage,
+		MayBeObsolete: func() bool {
+			return options.GetBatchAge != nil && options.GetBatchAge(store.Height()+1) >= excessRetention
+		},
 	})
 	runs.waitForArchive = store.WaitForArchive
 	descriptors, err := runs.readLists()

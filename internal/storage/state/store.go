@@ -77,6 +77,8 @@ type Options struct {
 	MaxLocalBytes uint64
 	// BaseRunRole needs Archive before the first call that builds or adopts a run.
 	BaseRunRole BaseRunRole
+	// GetBatchAge, if set, returns the time since the batch at a height was ordered, or 0 if that is unknown.
+	GetBatchAge func(proof.Height) time.Duration
 	// FetchRunFrames, if set, reaches ExportRunFrames at other parties. OnRunDamage receives the cause of each repair that needs it.
 	FetchRunFrames baserun.FetchFunc
 	OnRunDamage    func(error)

@@ -12,6 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/proof/canon"
+	"github.com/vinterhall/vinterdb/proof/keyrun"
 )
 
 // Every party has the same leaves and filters under the same names, so any can supply those that a node's own archive does not.
@@ -124,19 +125,30 @@ func (storage *Storage) readWithRepair(object *storedObject, read func() error) 
 			repair.damageTime = startTime
 			storage.OnDamage(damage)
 		}
-		repair.err, repair.attemptTime = storage.replaceObject(object), time.Now()
+		repair.err = storage.replaceObject(object)
+		repair.isDeleted = repair.err != nil && errors.Is(damage, archive.ErrObjectMissing) && storage.isDeleted(*object.descriptor)
+		repair.attemptTime = time.Now()
 	}
-	err, isOverdue := repair.err, time.Since(repair.damageTime) > maxRepairTime
+	err, isFinal := repair.err, repair.isDeleted || time.Since(repair.damageTime) > maxRepairTime
 	repair.Unlock()
 	if err == nil {
 		if err = read(); !errors.Is(err, durable.ErrCorrupt) {
 			return err
 		}
 	}
-	if storage.lifetime.Err() == nil && (isOverdue || errors.Is(err, ErrNoPeers) || !storage.Archive.IsRemote()) {
+	if storage.lifetime.Err() == nil && (isFinal || errors.Is(err, ErrNoPeers) || !storage.Archive.IsRemote()) {
 		return damage
 	}
 	return fmt.Errorf("%w until an object is repaired: %s; %s", archive.ErrUnavailable, damage.Error(), err.Error())
+}
+
+// isDeleted reports whether the archive's owner has removed a run because it was obsolete. Every party does that, so no repair will succeed.
+func (storage *Storage) isDeleted(descriptor keyrun.BaseRun) bool {
+	if storage.MayBeObsolete == nil || !storage.MayBeObsolete() {
+		return false
+	}
+	hasRun, err := HasRun(storage.lifetime, storage.Archive, descriptor)
+	return !hasRun && err == nil
 }
 
 func (storage *Storage) replaceObject(object *storedObject) error {

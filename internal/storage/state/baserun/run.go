@@ -47,11 +47,14 @@ type pageLocation struct {
 type storedObject struct {
 	archive.Object
 	frameCount int
+	// descriptor is set for leaves and filters.
+	descriptor *keyrun.BaseRun
 	repair     struct {
 		sync.Mutex
 		// err is the result of the attempt that ended at attemptTime. damageTime precedes the first of consecutive failures.
 		damageTime, attemptTime time.Time
 		err                     error
+		isDeleted               bool
 	}
 }
 
@@ -282,7 +285,7 @@ func (loader *runLoader) finishLeafObject() {
 			return verifyPage(content, run.readRecord(firstPage+frame).root)
 		},
 	}
-	run.leafObjects = append(run.leafObjects, &leafObject{storedObject{Object: object, frameCount: frameCount}, firstPage})
+	run.leafObjects = append(run.leafObjects, &leafObject{storedObject{Object: object, frameCount: frameCount, descriptor: &run.BaseRun}, firstPage})
 	loader.leafHashes, loader.leafBytes = loader.leafHashes[:0], 0
 }
 
@@ -292,7 +295,7 @@ func (loader *runLoader) finishPack() {
 		return
 	}
 	pack := &filterPack{run: run, ordinal: len(run.packs)}
-	pack.frameCount, pack.Object = frameCount, archive.Object{
+	pack.frameCount, pack.descriptor, pack.Object = frameCount, &run.BaseRun, archive.Object{
 		Name: newObjectName(filterObjectKind, run.Span, pack.ordinal, loader.filterHashes), MaxFrameBytes: maxFrameBytes, VerifyFrame: pack.verifyFilter,
 	}
 	run.packs, loader.filterHashes, loader.packByteLength = append(run.packs, pack), loader.filterHashes[:0], 0

@@ -57,6 +57,8 @@ type Options struct {
 	// Fetch is optional. OnDamage receives the error that starts the repair of an object.
 	Fetch    FetchFunc
 	OnDamage func(error)
+	// MayBeObsolete, if set, reports whether the node is so far behind that its runs may have been replaced and deleted.
+	MayBeObsolete func() bool
 }
 
 // Storage is where the runs of one state are. It is safe for concurrent use.
