@@ -91,6 +91,9 @@ func Run(ctx context.Context, configPath string, logOutput io.Writer, role proof
 	if err := budget.ConfigureHeap(config.Storage.CacheMiB); err != nil {
 		logger.Info("the heap uses no huge pages", "error", err)
 	}
+	if role == proof.RoleVerifier {
+		budget.LimitHeapGrowth()
+	}
 	config.Machine, err = newMachine(config)
 	if err != nil {
 		return err
