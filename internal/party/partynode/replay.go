@@ -16,6 +16,8 @@ import (
 const (
 	repairPollInterval   = 200 * time.Millisecond
 	minSlowBatchDuration = 250 * time.Millisecond
+	// The batches that wait for replay take about three times their encoding. With the largest default cache, this share holds 7 s of 50,000 tx/s.
+	cacheBytesPerUnreadByte = 32
 )
 
 // replayLedger applies every batch above the state's height.
@@ -34,6 +36,7 @@ func (partyNode *Node) replayLedger(ctx context.Context, onApplied func(*proof.B
 		}
 		batch, err := partyNode.WaitForBatch(ctx, height)
 		if err == nil {
+			partyNode.Ledger.RetainBatchesAbove(height, int64(partyNode.runtime.Config.Storage.CacheMiB)<<20/cacheBytesPerUnreadByte)
 			partyNode.Ledger.RestoreWitnesses(batch)
 			err = limiter.addBatch(ctx, batch)
 		}

@@ -22,6 +22,9 @@ type batchCache struct {
 	entries      []cacheEntry
 	evictedCount int // entries[:evictedCount] have no batch
 	byteCount    int64
+	// The batches above readHeight stay up to maxUnreadBytes.
+	readHeight     proof.Height
+	maxUnreadBytes int64
 }
 
 func (cache *batchCache) addBatch(batch *proof.Batch) {
@@ -29,13 +32,19 @@ func (cache *batchCache) addBatch(batch *proof.Batch) {
 	defer cache.mutex.Unlock()
 	cache.entries = append(cache.entries, cacheEntry{batch.Header, batch})
 	cache.byteCount += int64(len(batch.EncodeWithContents()))
-	for cache.byteCount > cache.maxBytes && cache.evictedCount < len(cache.entries)-1 {
-		cache.evictBatch(cache.evictedCount)
-		cache.evictedCount++
-	}
+	cache.evictExcess()
 	if len(cache.entries) > maxCachedHeaders {
 		cache.evictBatch(0)
 		cache.entries, cache.evictedCount = cache.entries[1:], max(cache.evictedCount-1, 0)
+	}
+}
+
+func (cache *batchCache) evictExcess() {
+	for ; cache.byteCount > cache.maxBytes && cache.evictedCount < len(cache.entries)-1; cache.evictedCount++ {
+		if cache.entries[cache.evictedCount].header.Height > cache.readHeight && cache.byteCount <= cache.maxUnreadBytes {
+			return
+		}
+		cache.evictBatch(cache.evictedCount)
 	}
 }
 
@@ -76,4 +85,14 @@ func (store *Store) EvictCachedBatches(height proof.Height) {
 	for ; cache.evictedCount < len(cache.entries) && cache.entries[cache.evictedCount].header.Height <= height; cache.evictedCount++ {
 		cache.evictBatch(cache.evictedCount)
 	}
+}
+
+// RetainBatchesAbove keeps the batches above height decoded, as long as they have at most maxBytes. Replay calls it with each height
+// that it reads, so that a lagging node does not also have to read and hash its batches a second time.
+func (store *Store) RetainBatchesAbove(height proof.Height, maxBytes int64) {
+	cache := &store.cache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cache.readHeight, cache.maxUnreadBytes = height, maxBytes
+	cache.evictExcess()
 }
