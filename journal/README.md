@@ -59,6 +59,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [production-replay-profiles](production-replay-profiles.md) | What real profiles of `--production` show, hashing in pairs, and why a lagging verifier cost more |
 | | [process-budget](process-budget.md) | A whole node's CPU time, bounds for ten ideas, and what a collection scans |
 | | [early-execution](early-execution.md) | Executing a batch before its checkpoint, and undoing it |
+| | [lagging-nodes](lagging-nodes.md) | What a node that is behind can save, and a verifier's heap |
 | | [replay-pipeline](replay-pipeline.md) | Overlapping the stages of replay, pacing compactions, and bulk writes |
 | | [conflict-window](conflict-window.md) | Finding conflicting writes |
 | | [replay-work-and-schema-jobs](replay-work-and-schema-jobs.md) | Work limits, and schema changes under load |
