@@ -197,4 +197,3 @@ func (requester *rowRequester) requestRow(id table.ID, key []byte, hint txbody.H
 }
 
 func isValidKeyLength(key []byte) bool { return len(key) > 0 && len(key) <= table.MaxKeyLength }
-

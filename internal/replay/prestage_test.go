@@ -60,11 +60,12 @@ func buildInsertLedger(t *testing.T, seed uint64) (_ *replaytest.Ledger, outcome
 	}
 	outcomeCounts = map[proof.OutcomeCode]int{}
 	for number := range batchCount {
-		if number == batchCount/2 {
+		switch number {
+		case batchCount / 2:
 			startAlter(t, ledger, "child", func(schema *table.Schema) {
 				schema.AddIndex(table.Index{Name: "pair", Columns: []table.ColumnID{quantityColumn, labelColumn}, Unique: true})
 			})
-		} else if number == batchCount/2+10 {
+		case batchCount/2 + 10:
 			ledger.FinishJobs()
 		}
 		child = findSchema(ledger, "child")
