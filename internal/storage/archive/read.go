@@ -64,7 +64,7 @@ func (archive *Archive) readRange(ctx context.Context, name string, offset int64
 		return nil, err
 	}
 	if timeout == frameTimeout {
-		if err := archive.silence.beginRead(start); err != nil {
+		if err := archive.silence.beginRead(); err != nil {
 			return nil, err
 		}
 		defer archive.silence.endRead()
