@@ -51,7 +51,13 @@ func startArchiveOutage(t *testing.T) (_ *network, early *proof.Receipt) {
 			return nil
 		})
 	}
-	waitForMatches("ledger/0000000002.segment.sealed", true, "INSERT INTO events (note) VALUES (REPEAT('n', 20000))")
+	const largeInsert = "INSERT INTO events (note) VALUES (REPEAT('n', 20000))"
+	waitForMatches("ledger/0000000002.segment.sealed", true, largeInsert)
+	// A log root needs the archive only once the tree is packed. That is durable when the next segment is sealed.
+	waitForMatches("ledger/packed-tree", true, largeInsert)
+	sealedPaths, err := filepath.Glob(filepath.Join(directory, "ledger/*.segment.sealed"))
+	require.NoError(t, err)
+	waitForMatches(fmt.Sprintf("ledger/%010d.segment.sealed", len(sealedPaths)+1), true, largeInsert)
 	waitForMatches("archive/*.zst", false, "DO 0")
 	server.IsDown.Store(true)
 	return network, early
