@@ -26,7 +26,7 @@ import (
 // are empty. The verifier of party2 is down.
 func startArchiveOutage(t *testing.T) (_ *network, early *proof.Receipt) {
 	t.Parallel()
-	server := archivetest.StartS3Server(t)
+	server := archivetest.StartCachingS3Server(t)
 	network := &network{clustertest.Start(t, cluster.Options{
 		Topology: cluster.Topology{PartyCount: 3, ReplicaCount: 1, LogNodeCount: 1}, HistoryRetention: nodeconfig.Retention(time.Second),
 		EditConfig: func(name string, config *nodeconfig.Config) {

@@ -68,7 +68,7 @@ func (n *network) waitForCountersignature(db *sql.DB) httpapi.Status {
 
 func TestVerifierKeepsHistoryInS3AndRepairsIt(t *testing.T) {
 	t.Parallel()
-	server := archivetest.StartS3Server(t)
+	server := archivetest.StartCachingS3Server(t)
 	n := startPrunedNetwork(t, server.URL)
 	db, complete := n.OpenDB(prunedNode), n.OpenDB(completeNode)
 	n.waitForUploads(db)
@@ -104,14 +104,9 @@ func TestVerifierKeepsHistoryInS3AndRepairsIt(t *testing.T) {
 		require.NoError(t, durable.ReplaceDirectory(vfs.Default, directory, directory+".saved"))
 	}
 
-	objects, err := filepath.Glob(filepath.Join(server.Directory, "*.zst"))
-	require.NoError(t, err)
-	for index, path := range objects {
-		if index%2 == 0 {
-			require.NoError(t, os.Remove(path))
-		} else {
-			statetest.EditFile(t, vfs.Default, path, statetest.FlipMiddleBit)
-		}
+	objectNames := slices.DeleteFunc(server.ListObjects(t, ""), func(name string) bool { return !strings.HasSuffix(name, ".zst") })
+	for index, name := range objectNames {
+		server.EditObject(t, name, []func([]byte) []byte{func([]byte) []byte { return nil }, statetest.FlipMiddleBit}[index%2])
 	}
 	server.IsDown.Store(false)
 	server.Delay.Store(0)

@@ -70,7 +70,7 @@ func (n *network) proveTickets(verifierName string, arguments ...string) *claim.
 func TestIndexesMoveToBaseRuns(t *testing.T) {
 	t.Parallel()
 	const otherVerifier = "party2-verifier"
-	server := archivetest.StartS3Server(t)
+	server := archivetest.StartCachingS3Server(t)
 	n := &network{t: t, Cluster: clustertest.Start(t, cluster.Options{
 		Topology: cluster.Topology{PartyCount: 3, ReplicaCount: 2, LogNodeCount: 1}, ArchiveURL: server.URL, MaxLocalMiB: 2 * limitMiB,
 		EditGenesis: func(genesis *proof.Genesis) { genesis.Limits.BaseMiB = 1 },
@@ -141,7 +141,7 @@ func TestIndexesMoveToBaseRuns(t *testing.T) {
 // A single party has no peer that could supply pages.
 func TestNodesWithBaseRunsStartWhileTheArchiveIsDown(t *testing.T) {
 	t.Parallel()
-	server := archivetest.StartS3Server(t)
+	server := archivetest.StartCachingS3Server(t)
 	n := &network{t: t, Cluster: clustertest.Start(t, cluster.Options{
 		Topology: cluster.Topology{PartyCount: 1, ReplicaCount: 1, LogNodeCount: 1}, ArchiveURL: server.URL,
 		EditGenesis: func(genesis *proof.Genesis) { genesis.Limits.BaseMiB = 1 },

@@ -266,7 +266,7 @@ func TestNodeRefusesWritesAtItsLimitAndOtherNodesMigrate(t *testing.T) {
 
 func TestReplicaNodePassesABacklogAboveItsLimitWhileItsVerifierIsDown(t *testing.T) {
 	t.Parallel()
-	n := startLimitedNetwork(t, archivetest.StartS3Server(t).URL, 3)
+	n := startLimitedNetwork(t, archivetest.StartCachingS3Server(t).URL, 3)
 	n.waitForQuorum(ownVerifier, completeNode)
 	n.StopNodes(prunedNode, prunedSibling, ownVerifier)
 	complete := n.OpenDB(completeNode)

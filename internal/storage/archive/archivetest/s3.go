@@ -33,7 +33,7 @@ const (
 
 // S3Server is rclone or SeaweedFS on loopback, behind a proxy that injects faults.
 type S3Server struct {
-	// URL is an archive URL, whose objects are the files in Directory if the server is rclone.
+	// URL is an archive URL, whose objects are the files in Directory, unless that is empty.
 	URL, Directory string
 	// DirectURL is URL without the proxy.
 	DirectURL string
@@ -59,12 +59,23 @@ func (server *S3Server) SuspendRequests(t testing.TB) (resume func()) {
 
 // StartS3Server starts rclone. It also puts the server's credentials into the environment of this process and its later children.
 func StartS3Server(t testing.TB) *S3Server {
-	program, root, address := clustertest.RequireProgram(t, "rclone"), t.TempDir(), fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1))
-	directory := filepath.Join(root, bucketName, prefix)
-	require.NoError(t, os.MkdirAll(directory, 0o700))
-	server := startServer(t, address, exec.CommandContext(t.Context(), program, "serve", "s3", root, "--addr", address, "--auth-key", accessKey+","+secretKey, "--dir-cache-time=0s", "--config="))
-	server.Directory = directory
+	root := t.TempDir()
+	server := startRclone(t, root, 0)
+	server.Directory = filepath.Join(root, bucketName, prefix)
 	return server
+}
+
+// StartCachingS3Server is StartS3Server without Directory. It does not list the directory for each request, which limits
+// rclone to a few dozen requests a second once a network has stored some hundred objects.
+func StartCachingS3Server(t testing.TB) *S3Server {
+	return startRclone(t, t.TempDir(), time.Hour)
+}
+
+func startRclone(t testing.TB, root string, directoryCacheTime time.Duration) *S3Server {
+	program, address := clustertest.RequireProgram(t, "rclone"), fmt.Sprint("127.0.0.1:", clustertest.ReservePorts(t, 1))
+	require.NoError(t, os.MkdirAll(filepath.Join(root, bucketName, prefix), 0o700))
+	return startServer(t, address, exec.CommandContext(t.Context(), program,
+		"serve", "s3", root, "--addr", address, "--auth-key", accessKey+","+secretKey, "--dir-cache-time", directoryCacheTime.String(), "--config="))
 }
 
 // StartSeaweedFS is StartS3Server for a real object store, which starts more slowly and then answers faster.
