@@ -32,6 +32,7 @@ Both are in the format of a segment, and one function now reads such a copy and 
 | Put the positions in the name | Built. One listing by prefix answers, without any state. It also shows the temporary file of a crashed upload, which nobody had thought of |
 
 The scrub repeats every erasure, in case a lagging node has uploaded a value and then died. A listing per segment would make a pass quadratic, so it reuses one for 10 minutes and visits each object once.
+With real processes and 60 MB of payloads, both nodes of a party with a limit of 64 MiB were replaced by empty ones with 1,024. After `erasure_height` had reached a request, a search of all files found its ciphertext in one object at ce21cceb, and nowhere now.
 
 | Option for abandoned branches | Verdict |
 |---|---|

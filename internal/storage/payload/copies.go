@@ -172,7 +172,7 @@ func (store *Store) hasObjectHash(position proof.Position, hash proof.Hash) bool
 		return false
 	}
 	content, err := store.loadSummary(segment)
-	return err != nil || content.getObjectHash(segment.segmentStart) == hash // The scrub rebuilds a damaged summary.
+	return err == nil && content.getObjectHash(segment.segmentStart) == hash
 }
 
 // eraseInOtherObject removes a damaged object, which may have no owner to repair it. An owner fetches its payloads again.
