@@ -31,7 +31,6 @@ type Handler interface {
 // Socket is a connection that Serve can move to a Dispatcher. Deadlines apply only before that. Only Close,
 // IsDisconnected, Unpark and the address methods may run concurrently with other methods.
 type Socket struct {
-	X int
 	attachment
 	isPolling, hasPriority, isOverdue bool
 	// mutex keeps the descriptor from being replaced or closed during Close and IsDisconnected.

@@ -8,16 +8,12 @@ import (
 	"runtime/debug"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 // maxTransferSize bounds the time for which one system call keeps the scheduler from using its thread.
 const maxTransferSize = 128 << 10
-
-// minDelayedACKTimeout is Linux's TCP_DELACK_MIN.
-const minDelayedACKTimeout = 40 * time.Millisecond
 
 // The states of an attached socket. Every event sets stateNotified.
 const (
@@ -49,9 +45,7 @@ type attachment struct {
 	running, parked *coroutine
 	parkState       atomic.Uint32
 	parkTime        time.Time
-	// hasWaitedLong says that the handler has been parked for minDelayedACKTimeout since the last Write.
-	hasWaitedLong bool
-	wake          chan struct{}
+	wake            chan struct{}
 	// finished receives nil after the last call of the handler, or a description of its panic.
 	finished chan error
 }
@@ -228,19 +222,7 @@ func (socket *Socket) Write(buffer []byte) (writtenSize int, _ error) {
 			return writtenSize, errno
 		}
 	}
-	if socket.hasWaitedLong && socket.X&2 != 0 {
-		socket.hasWaitedLong = false
-		socket.delayAcknowledgments()
-	}
 	return writtenSize, nil
-}
-
-// delayAcknowledgments lets the reply to the next request acknowledge it. Linux stops that after a reply that has taken longer
-// than its delayed ACK, and would send a packet from within the next Read.
-func (socket *Socket) delayAcknowledgments() {
-	var isQuick int32
-	// It fails for a socket that is not TCP.
-	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(socket.descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
 }
 
 // hasHungUp also detects a disconnect that follows unread input.

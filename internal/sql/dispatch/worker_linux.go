@@ -113,8 +113,6 @@ func (dispatcher *Dispatcher) runReadySockets(current *worker) {
 				running = dispatcher.takeIdleCoroutine()
 			}
 			running.socket, running.isOverdue = socket, isOverdue
-		} else if now.Sub(socket.parkTime) >= minDelayedACKTimeout {
-			socket.hasWaitedLong = true
 		}
 		dispatcher.unlockAndWakeSuccessor(current)
 		isParked = running.runUntilParked(now)

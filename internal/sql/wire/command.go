@@ -66,7 +66,6 @@ type RefusedCommand struct {
 // disconnects or ctx ends. It closes socket, and returns nil after an orderly disconnect.
 func Serve(ctx context.Context, socket net.Conn, options Options) error {
 	conn := newConn(socket)
-	conn.socket.X = int(options.ConnectionID % 4)
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	session, err := conn.runHandshake(&options)
@@ -103,36 +102,8 @@ type inputHandler Conn
 
 func (handler *inputHandler) HandleInput() (isOpen bool) {
 	conn := (*Conn)(handler)
-	switch conn.socket.X {
-	case 0:
-		return conn.variant0()
-	case 1:
-		return conn.variant1()
-	case 2:
-		return conn.variant2()
-	}
-	return conn.variant3()
-}
-
-//go:noinline
-func (conn *Conn) variant0() bool { return conn.handle() }
-
-//go:noinline
-func (conn *Conn) variant1() bool { return conn.handle() }
-
-//go:noinline
-func (conn *Conn) variant2() bool { return conn.handle() }
-
-//go:noinline
-func (conn *Conn) variant3() bool { return conn.handle() }
-
-func (conn *Conn) handle() bool {
-	if conn.socket.X&1 != 0 {
-		conn.prefetchMemory()
-	} else {
-		cpucache.PrefetchValue(conn)
-		conn.SessionMemory.Prefetch()
-	}
+	cpucache.PrefetchValue(conn)
+	conn.SessionMemory.Prefetch()
 	conn.acquireRequestBuffers()
 	for conn.flush() == nil && conn.session != nil && !conn.isClosing {
 		conn.discardLargeOutput()

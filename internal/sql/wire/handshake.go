@@ -109,14 +109,13 @@ func (conn *Conn) runHandshake(options *Options) (Session, error) {
 	}
 	usesTLS := len(payload) == tlsRequestSize && options.TLS != nil
 	if usesTLS {
-		conn.tlsTransport = prefetchedConn{Conn: &conn.socket, prefetched: conn.reader}
-		stream := tls.Server(&conn.tlsTransport, options.TLS)
+		stream := tls.Server(&prefetchedConn{Conn: &conn.socket, prefetched: conn.reader}, options.TLS)
 		conn.stream = stream
 		conn.reader = bufio.NewReaderSize(conn.stream, readBufferSize)
 		if payload, err = conn.readPacket(); err != nil {
 			return nil, err
 		}
-		login.TLS, conn.tlsMemory = new(stream.ConnectionState()), findTLSMemory(stream)
+		login.TLS = new(stream.ConnectionState())
 	}
 	conn.capabilities, err = decodeLogin(payload, login)
 	if err != nil {
