@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,9 +14,9 @@ import (
 )
 
 const (
-	// Most commits end within slowCommitDelay, and wait without a timer or a context of their own. A commit
-	// notices its cancellation at most that much later.
-	slowCommitDelay = 200 * time.Millisecond
+	// Most commits end within slowCommitDelay, and wait without a timer, a context or a goroutine of their own. A commit
+	// notices its cancellation at most twice that much later.
+	slowCommitDelay = 150 * time.Millisecond
 	// A slow commit waits for its outcome in steps of commitPollInterval. It gives up after the first step
 	// that ends on a stale node, and in any case after transactionLifetime.
 	commitPollInterval = 4 * time.Second
@@ -51,7 +52,7 @@ func releaseCommits(commits []*pendingCommit) {
 	}
 }
 
-// slowCommitTimer signals each waiter within slowCommitDelay, with one timer for all of them.
+// slowCommitTimer signals each waiter that has not been released after one to two slowCommitDelay, with two timers for all of them.
 type slowCommitTimer struct {
 	mutex   sync.Mutex
 	waiters []*commitWaiter
@@ -62,15 +63,23 @@ func (timer *slowCommitTimer) addWaiter(waiter *commitWaiter) {
 	defer timer.mutex.Unlock()
 	timer.waiters = append(timer.waiters, waiter)
 	if len(timer.waiters) == 1 {
-		time.AfterFunc(slowCommitDelay, timer.signalWaiters)
+		time.AfterFunc(slowCommitDelay, timer.scheduleSignals)
 	}
 }
 
-func (timer *slowCommitTimer) signalWaiters() {
+// scheduleSignals does not signal at once, because the newest waiters have only just begun to wait.
+func (timer *slowCommitTimer) scheduleSignals() {
 	timer.mutex.Lock()
 	waiters := timer.waiters
 	timer.waiters = make([]*commitWaiter, 0, len(waiters))
 	timer.mutex.Unlock()
+	waiters = slices.DeleteFunc(waiters, func(waiter *commitWaiter) bool { return waiter.isReleased.Load() })
+	if len(waiters) > 0 {
+		time.AfterFunc(slowCommitDelay, func() { signalUnreleased(waiters) })
+	}
+}
+
+func signalUnreleased(waiters []*commitWaiter) {
 	for _, waiter := range waiters {
 		if !waiter.isReleased.Load() {
 			waiter.sendSignal()
