@@ -147,16 +147,22 @@ func (session *Session) commitImplicitly() error {
 
 // Commit ends the transaction, whether or not it commits.
 func (session *Session) Commit() error {
-	defer session.Rollback()
 	if session.hasWriteStatement || session.requests.idempotency.key != "" {
 		// The account may have been dropped since the last statement, and the key may have committed.
 		isStale, err := session.beginRead()
 		if err != nil {
+			session.Rollback()
 			return err
 		} else if !session.hasWriteStatement {
 			session.statement = statementState{hasSnapshot: true, height: session.engine.node.Store().Height(), isStale: isStale}
 		}
 	}
+	return session.commitAfterRead()
+}
+
+// commitAfterRead is Commit for a statement that has already called beginRead.
+func (session *Session) commitAfterRead() error {
+	defer session.Rollback()
 	err := session.commitRequest()
 	if err == nil {
 		session.temporaryWrites.Commit()

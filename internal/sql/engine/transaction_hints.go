@@ -69,7 +69,11 @@ func (session *Session) commitAfterWrite() error {
 	}
 	writeWarnings := session.warnings
 	session.warnings = nil // A retry of the transaction clears them.
-	err := session.Commit()
+	commit := session.Commit
+	if session.hasWriteStatement && session.statement.hasSnapshot {
+		commit = session.commitAfterRead // As in autocommit mode, the write's own wait for the party's commits suffices.
+	}
+	err := commit()
 	if writeWarnings != nil {
 		session.warnings = append(writeWarnings, session.warnings...)
 	}
