@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 
-	"github.com/vinterhall/vinterdb/internal/base/cpucache"
 	"github.com/vinterhall/vinterdb/internal/sql/dispatch"
 	"github.com/vinterhall/vinterdb/internal/sql/sqlerror"
 )
@@ -102,8 +101,7 @@ type inputHandler Conn
 
 func (handler *inputHandler) HandleInput() (isOpen bool) {
 	conn := (*Conn)(handler)
-	cpucache.PrefetchValue(conn)
-	conn.SessionMemory.Prefetch()
+	conn.prefetchMemory()
 	conn.acquireRequestBuffers()
 	for conn.flush() == nil && conn.session != nil && !conn.isClosing {
 		conn.discardLargeOutput()

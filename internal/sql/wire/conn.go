@@ -59,6 +59,9 @@ type Conn struct {
 	login       *Login
 	// SessionMemory is what every command reads of the session. It is prefetched while the socket is read.
 	SessionMemory cpucache.Region
+	tlsMemory     tlsMemory
+	// tlsTransport is below stream if that is a TLS connection.
+	tlsTransport prefetchedConn
 
 	packetStart int // offset in output of the packet being written
 	result      resultState
@@ -94,7 +97,7 @@ func (conn *Conn) IsOverdue() bool { return conn.socket.IsOverdue() }
 func (conn *Conn) SetPriority(hasPriority bool) { conn.socket.SetPriority(hasPriority) }
 
 // GetParker returns the cheapest way for the running command to wait. Only the goroutine that the Session's method was called on may park.
-func (conn *Conn) GetParker() notify.Parker { return &conn.socket }
+func (conn *Conn) GetParker() notify.Parker { return (*commandParker)(conn) }
 
 // RemoteAddr returns the client's network address.
 func (conn *Conn) RemoteAddr() net.Addr { return conn.socket.RemoteAddr() }

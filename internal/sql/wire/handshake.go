@@ -109,13 +109,14 @@ func (conn *Conn) runHandshake(options *Options) (Session, error) {
 	}
 	usesTLS := len(payload) == tlsRequestSize && options.TLS != nil
 	if usesTLS {
-		stream := tls.Server(&prefetchedConn{Conn: &conn.socket, prefetched: conn.reader}, options.TLS)
+		conn.tlsTransport = prefetchedConn{Conn: &conn.socket, prefetched: conn.reader}
+		stream := tls.Server(&conn.tlsTransport, options.TLS)
 		conn.stream = stream
 		conn.reader = bufio.NewReaderSize(conn.stream, readBufferSize)
 		if payload, err = conn.readPacket(); err != nil {
 			return nil, err
 		}
-		login.TLS = new(stream.ConnectionState())
+		login.TLS, conn.tlsMemory = new(stream.ConnectionState()), findTLSMemory(stream)
 	}
 	conn.capabilities, err = decodeLogin(payload, login)
 	if err != nil {
