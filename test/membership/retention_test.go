@@ -36,6 +36,9 @@ func TestAdmittedPartyGetsHistoryThatOthersHavePrunedOrSealed(t *testing.T) {
 	descriptor := c.initParty("yard", 1)
 	c.setShortRetention("yard-replica1", "yard-verifier")
 	stopLoad := c.startLoad()
+	for height := proof.Height(100); height <= 1100; height += 100 { // The timeout applies to progress, not to the rate of serial commits.
+		c.waitForStatus(firstReplica, func(status httpapi.Status) bool { return status.Height > height })
+	}
 	c.waitForStatus(firstReplica, func(status httpapi.Status) bool { return status.PrunedHeight > 1100 })
 	stopLoad()
 

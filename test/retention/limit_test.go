@@ -29,6 +29,8 @@ const (
 	limitMiB = 64
 	// The documents take more than the limit in the ledger and again in the state.
 	documentCount, documentBytes, documentsPerInsert = 64_000, 1100, 200
+
+	refusalPattern = "^Error (1290|1637)"
 )
 
 // startLimitedNetwork gives party1's nodes the limit and archiveURL. The other parties keep everything on their disks.
@@ -50,13 +52,34 @@ func startLimitedNetwork(t *testing.T, archiveURL string, partyCount int) *netwo
 func (n *network) tryStatement(db *sql.DB, statement string) error {
 	_, err := db.Exec(statement)
 	if err != nil {
-		require.Regexp(n.t, "^Error (1290|1637)", err.Error())
+		require.Regexp(n.t, refusalPattern, err.Error())
 	}
 	return err
 }
 
 func (n *network) executeWhenAccepted(db *sql.DB, statement string) {
 	clustertest.WaitUntil(n.t, func() error { return n.tryStatement(db, statement) })
+}
+
+// createIndex waits until statement has built the index indexName of documents. A step of the job reads the archive, and if that
+// takes 2 s, the node is stale and answers that the job continues.
+func (n *network) createIndex(indexName, statement string) {
+	db := n.OpenDB(prunedNode)
+	clustertest.WaitUntil(n.t, func() error {
+		_, err := db.Exec(statement)
+		if err == nil || strings.Contains(err.Error(), "continues, see ledger.schema_changes") {
+			return nil
+		}
+		require.Regexp(n.t, refusalPattern, err.Error())
+		return err
+	})
+	clustertest.WaitUntil(n.t, func() error {
+		if jobCount := n.queryText(db, "SELECT COUNT(*) FROM ledger.schema_changes"); jobCount != "0" {
+			return errors.New("the schema job is still running")
+		}
+		return nil
+	})
+	require.NotEqual(n.t, "0", n.queryText(db, "SELECT COUNT(*) FROM information_schema.statistics WHERE table_name = 'documents' AND index_name = '"+indexName+"'"))
 }
 
 // waitForQuorum returns once each of the nodes has applied what prunedNode has now, and holds a quorum statement about it.
@@ -162,8 +185,8 @@ func TestPartyStaysWithinItsLimitThroughFaultsOfItsArchive(t *testing.T) {
 		adoptedCount += n.readMetric(name, "adopted_objects_total")
 	}
 	require.Positive(t, adoptedCount)
+	n.createIndex("by_amount_and_id", "CREATE UNIQUE INDEX by_amount_and_id ON documents (amount, id)")
 	for _, statement := range []string{
-		"CREATE UNIQUE INDEX by_amount_and_id ON documents (amount, id)",
 		"CREATE TABLE notes (id INT PRIMARY KEY, document INT, FOREIGN KEY (document) REFERENCES documents (id))",
 		"INSERT INTO notes SELECT id, id FROM documents WHERE amount = 5",
 		"DELETE FROM documents WHERE amount = 6",
