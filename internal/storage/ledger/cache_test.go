@@ -21,14 +21,21 @@ func TestUnreadBatchesStayDecodedWithinTheirLimit(t *testing.T) {
 		}
 		return heights
 	}
-	const maxBytes = 4*bodyBytes + bodyBytes/2
-	store.RetainBatchesAbove(0, maxBytes)
-	for range 6 {
-		ledgertest.CommitBatch(t, store, nil, make([]byte, bodyBytes))
+	appendBatches := func(count int) {
+		for range count {
+			ledgertest.CommitBatch(t, store, nil, make([]byte, bodyBytes))
+		}
 	}
-	require.Equal(t, []proof.Height{3, 4, 5, 6}, listCachedHeights())
-	store.RetainBatchesAbove(4, maxBytes)
-	require.Equal(t, []proof.Height{5, 6}, listCachedHeights())
-	store.RetainBatchesAbove(6, maxBytes)
-	require.Equal(t, []proof.Height{6}, listCachedHeights())
+	const maxBytes = 3*bodyBytes + bodyBytes/2
+	store.RetainBatchesAbove(0, maxBytes)
+	appendBatches(6)
+	require.Equal(t, []proof.Height{1, 2, 3, 6}, listCachedHeights())
+	store.RetainBatchesAbove(2, maxBytes)
+	appendBatches(3)
+	require.Equal(t, []proof.Height{3, 6, 7, 9}, listCachedHeights())
+	store.EvictCachedBatches(6)
+	require.Equal(t, []proof.Height{7, 9}, listCachedHeights())
+	store.RetainBatchesAbove(9, maxBytes)
+	appendBatches(1)
+	require.Equal(t, []proof.Height{10}, listCachedHeights())
 }
