@@ -60,7 +60,7 @@ func (r *replica) loadAppliedState() (err error) {
 
 // observeBatch runs after each replayed batch.
 func (r *replica) observeBatch(batch *proof.Batch, result *replay.Result) error {
-	r.pacer.observeBatch(batch.Header.Height, result.Durations.Total(), computeSmallShare(batch))
+	r.pacer.observeBatch(batch.Header.Height, result.Durations.Total(), hasSmallTransaction(batch))
 	r.observeJobs(&batch.Header, result)
 	ordered, isRegistered, err := r.submitter.observeBatch(batch, result)
 	if err != nil {

@@ -36,7 +36,7 @@ const (
 	minPacedReplayTime    = time.Millisecond
 	maxReplayTimeInFlight = 25 * time.Millisecond
 	// The pause after a paced transaction is a multiple of its batch's replay time. The factor grows from 1 to
-	// maxPauseFactor with the share of the pause in which replay is busy with small transactions.
+	// maxPauseFactor with the share of the pause in which replay is busy, also with other large transactions.
 	maxPauseFactor = 20
 	maxPause       = 2 * time.Second
 	// There is no pause after minQuietTime without a small transaction of a user, because it would benefit none, unless
@@ -59,7 +59,7 @@ type replayPacer struct {
 	pendingBytes atomic.Int64
 
 	mutex sync.Mutex
-	// busyDuration is the total replay time of small transactions, the last of which was applied at lastSmallTime.
+	// busyDuration is the total replay time within minQuietTime of a small transaction, the last of which was applied at lastSmallTime.
 	busyDuration                   time.Duration
 	lastAppliedTime, lastSmallTime time.Time
 	// batchDurations is indexed by height, modulo its length.
@@ -70,29 +70,28 @@ func newReplayPacer(isDiskBehind func() bool) *replayPacer {
 	return &replayPacer{inFlight: semaphore.NewWeighted(int64(maxReplayTimeInFlight)), isDiskBehind: isDiskBehind, lastAppliedTime: time.Now()}
 }
 
-// computeSmallShare returns the share of the bodies' bytes that is in small transactions of users. The nodes' own do not count.
-func computeSmallShare(batch *proof.Batch) float64 {
-	smallBytes, totalBytes := 0, 0
+// hasSmallTransaction ignores the nodes' own transactions, for which no user waits.
+func hasSmallTransaction(batch *proof.Batch) bool {
 	for index := range batch.Submissions {
 		for ordinal := range batch.Submissions[index].Transactions {
-			transaction := &batch.Submissions[index].Transactions[ordinal]
-			length := len(transaction.Body)
-			if totalBytes += length; length < minEstimatedBodyBytes && transaction.User != "" {
-				smallBytes += length
+			if transaction := &batch.Submissions[index].Transactions[ordinal]; len(transaction.Body) < minEstimatedBodyBytes && transaction.User != "" {
+				return true
 			}
 		}
 	}
-	return float64(smallBytes) / float64(max(totalBytes, 1))
+	return false
 }
 
-// observeBatch is called right after replay has spent duration on the batch at height, whose computeSmallShare is smallShare.
-func (pacer *replayPacer) observeBatch(height proof.Height, duration time.Duration, smallShare float64) {
+// observeBatch is called right after replay has spent duration on the batch at height. hasSmall is its hasSmallTransaction.
+func (pacer *replayPacer) observeBatch(height proof.Height, duration time.Duration, hasSmall bool) {
 	pacer.mutex.Lock()
 	defer pacer.mutex.Unlock()
 	now := time.Now()
-	if smallShare > 0 {
-		pacer.busyDuration += time.Duration(smallShare * float64(min(duration, now.Sub(pacer.lastAppliedTime))))
+	if hasSmall {
 		pacer.lastSmallTime = now
+	}
+	if now.Sub(pacer.lastSmallTime) <= minQuietTime {
+		pacer.busyDuration += min(duration, now.Sub(pacer.lastAppliedTime))
 	}
 	pacer.lastAppliedTime, *pacer.findBatchDuration(height) = now, duration
 }

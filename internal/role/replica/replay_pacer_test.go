@@ -64,12 +64,12 @@ func TestPauseAfterLargeTransactionGrowsWithReplayLoad(t *testing.T) {
 			pacer, large := newReplayPacer(func() bool { return false }), encodeDeletes(20_000)
 			release, err := pacer.admitBody(t.Context(), large, 0, catalog.NewEmpty())
 			require.NoError(t, err)
-			pacer.observeBatch(1, largeDuration, 0.001)
+			pacer.observeBatch(1, largeDuration, true)
 			release(txn.CommitResult{Height: 1})
 			var pause time.Duration
 			for height := proof.Height(2); !pacer.inFlight.TryAcquire(1); height++ {
 				time.Sleep(batchInterval)
-				pacer.observeBatch(height, batchInterval, float64(loadPercent)/100)
+				pacer.observeBatch(height, batchInterval*loadPercent/100, false)
 				pause += batchInterval
 			}
 			require.InEpsilon(t, expectedPause, pause, 0.05, "load_percent=%d", loadPercent)
@@ -81,11 +81,11 @@ func TestLargeTransactionsAloneDoNotPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pacer, large := newReplayPacer(func() bool { return false }), encodeDeletes(20_000)
 		batch := &proof.Batch{Submissions: []proof.Submission{{Transactions: []proof.Transaction{{Body: large}}}}}
-		pacer.observeBatch(1, time.Millisecond, 1)
+		pacer.observeBatch(1, time.Millisecond, true)
 		time.Sleep(2 * minQuietTime)
 		release, err := pacer.admitBody(t.Context(), large, 0, catalog.NewEmpty())
 		require.NoError(t, err)
-		pacer.observeBatch(2, 40*time.Millisecond, computeSmallShare(batch))
+		pacer.observeBatch(2, 40*time.Millisecond, hasSmallTransaction(batch))
 		release(txn.CommitResult{Height: 2})
 		synctest.Wait()
 		require.True(t, pacer.inFlight.TryAcquire(int64(maxReplayTimeInFlight)))
@@ -95,9 +95,9 @@ func TestLargeTransactionsAloneDoNotPause(t *testing.T) {
 func TestWindowIsWiderWithoutSmallTransactions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		body := encodeDeletes(4000)
-		countAdmitted := func(smallShare float64) (admittedCount int) {
+		countAdmitted := func(hasSmall bool) (admittedCount int) {
 			pacer := newReplayPacer(func() bool { return false })
-			pacer.observeBatch(1, time.Millisecond, smallShare)
+			pacer.observeBatch(1, time.Millisecond, hasSmall)
 			ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 			defer cancel()
 			for ; ; admittedCount++ {
@@ -106,7 +106,7 @@ func TestWindowIsWiderWithoutSmallTransactions(t *testing.T) {
 				}
 			}
 		}
-		require.GreaterOrEqual(t, countAdmitted(0), quietWindowFactor*max(1, countAdmitted(1)))
+		require.GreaterOrEqual(t, countAdmitted(false), quietWindowFactor*max(1, countAdmitted(true)))
 	})
 }
 
@@ -115,7 +115,7 @@ func TestSporadicTransactionsOfUsersKeepALoadPaced(t *testing.T) {
 		for user, isQuiet := range map[string]bool{"": true, "app": false} {
 			pacer := newReplayPacer(func() bool { return false })
 			batch := &proof.Batch{Submissions: []proof.Submission{{Transactions: []proof.Transaction{{User: user, Body: encodeDeletes(1)}}}}}
-			pacer.observeBatch(1, time.Millisecond, computeSmallShare(batch))
+			pacer.observeBatch(1, time.Millisecond, hasSmallTransaction(batch))
 			time.Sleep(500 * time.Millisecond)
 			require.Equal(t, isQuiet, pacer.isQuiet(), "user=%q", user)
 		}
