@@ -97,6 +97,17 @@ Each cell has two alternating runs of 5 s, before and after all changes on this 
 
 So the load is about half again as fast, and another party's commits beside it take two to three times as long.
 
+Two rules caused that: the load counted as alone after 100 ms, and its own replay time never lengthened its pauses. `BenchmarkLoneLoad` has five commits per second at the other party, whose median is 2.5 without the load.
+These are three alternating runs on six cores of a busy VM.
+
+| Pacing | Its median, ms | Its slowest | Loaded rows per second, thousands |
+|---|--:|--:|--:|
+| As above | 34; 32; 30 | 96; 179; 129 | 278; 284; 275 |
+| Alone only after 1 s without a small transaction of a user | 14; 16; 16 | 54; 45; 61 | 285; 264; 273 |
+| **Until then, all replay time lengthens the pauses** | 6; 5; 7 | 25; 20; 22 | 228; 227; 181 |
+
+The nodes' own transactions no longer count, so they cannot slow a load that is really alone.
+
 ## Not done
 
 - `hashindex` keeps its own sorter. Its files are those of released data directories, so `sortedrun` would add a migration.

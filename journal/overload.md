@@ -126,3 +126,57 @@ The rate limit alone made the p99 worse: in its pauses the node left the overloa
 The shares exceed 100% because three quarters of the reads that follow the commits are refused too.
 
 For a client that does not throttle, a refusal cost 16 µs, of which 11 were its read, write and poll in the kernel. With transactions of 92 µs, even a refusal without any other work would leave 73%.
+
+## Cheaper and earlier refusals
+
+A profile of the burst on one Xeon core had 47,000 requests per second, of which 35,000 were refused.
+
+| Part of a refusal | µs |
+|---|--:|
+| `sendto`, including the client's receive path and its wake-up | 6.2 |
+| `recvfrom` | 2.2 |
+| `epoll_pwait`; delayed acknowledgments | 1.0; 0.9 |
+| The dispatcher; the command | 1.4; 2.3 |
+
+If a transaction takes *T* and a refusal *r*, three times the capacity commits (*T* − 3*r*) / (*T* − *r*) of it. So 90% needs *r* = *T* / 21, or 3.7 µs here, and the kernel alone takes 10.
+We still tried both remaining ideas. These are three runs of `scripts/overload.py` with steps of 4 s. In the first of them, steal time lowered the measured capacity, which inflates the share.
+
+| Variant | Committed, unthrottled clients | Throttling clients |
+|---|---|---|
+| Control | 90%; 105%; 54%, of 3,600; 9,300; 11,900 tx/s | 110%; 110%; 102% |
+| "Refuse after 10 ms in a long queue of an overloaded node", which avoids the delayed acknowledgment | 75%; 64%; 69% | 90%; 100%; 91% |
+| Also "Try refusing an overdue execution before its parameters are decoded" | 73%; 62%; 38% | |
+| The same after 1 ms | 61%; 69%; 60% | |
+
+Neither gains more than the noise, and the shorter wait costs throttling clients a tenth. Both were removed. **Only a client that stops sending can meet the target.**
+
+## A busy party with a slow node
+
+In the [last full-size run](full-size-runs.md#with-slow-nodes-judged-against-their-siblings), the busiest party had a p99 of 2.4 s and no refusal. We first took that for a fault of shedding. But a node sees only one request
+per connection: its own queue stayed below 50 ms, and the seconds passed in the generators' queues for a connection. The nodes' logs showed where that backlog came from.
+
+| Second of the step | Event | The party's commits, of 12,500 per second |
+|--:|---|--:|
+| 0 | One node is slow, and sends all its clients to the other two | 12,000 |
+| 7 | One of those, whose clients raise its replay cost, sends all of its own to the third, where requests already wait for 12 ms. A saturated node completes about 250 logins per second | 7,400 |
+| 8 | Both stop moving clients. The backlog takes 8 s to drain | Up to 17,900 |
+
+Now a node starts to move clients only if its delay is four times a sibling's queue, and the Go client opens at most about eight connections at a time. `BenchmarkBusyParty` has the same shape.
+These are three runs in which both builds ran at once, on a VM that lost a third to a half of its CPU time to steal time. The two changes were not measured apart.
+
+| p99 | Without the fault | Its first 8 s | The next 8 s |
+|---|---|---|---|
+| Before | 258; 348; 10,158 | 1,679; 6,423; 7,078 | 4,522; 3,015; 9,699 |
+| After | 247; 220; 864 | 496; 1,876; 1,581 | 705; 1,155; 1,729 |
+
+Shedding on a standing queue of 50 ms was not built. A node cannot tell such a pool from a closed loop, for which refusals gain nothing.
+
+## Schema jobs
+
+A job's driver asked for a step every 2 ms, so only the steps' ledger time paced it. It now pauses for up to ten times that, in proportion to replay's load. Only the load is visible to the job's party: the saturated node may be another party's.
+Stopping altogether was rejected, because a flooding party could then hold every job at the 5,000 rows per second of unrequested steps.
+
+| `BenchmarkSchemaJob`, on the same VM | A saturated node's rate beside `CREATE INDEX` | The job, of which the first 5 s are under load |
+|---|---|---|
+| Before | 70%; 77%; 62% | 7.5; 6.6; 9.0 s |
+| After | 85%; 88%; 69% | 9.0; 9.7; 10.6 s |
