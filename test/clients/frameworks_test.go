@@ -1,12 +1,14 @@
 package clients
 
 import (
+	"database/sql"
 	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
+	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
 )
 
 func testDjango(t *testing.T, db *database) {
@@ -37,8 +39,13 @@ func testSQLAlchemy(t *testing.T, db *database) {
 	_, err := db.Exec(`CREATE TABLE deals (id BIGINT AUTO_INCREMENT PRIMARY KEY, seller VARCHAR(64), price DECIMAL(8,2), terms JSON)
 		POLICY (INSERT BY ALL, UPDATE BY ALL, DELETE BY ALL, SELECT (price, terms) BY (seller), HIDE UNREADABLE ROWS)`)
 	require.NoError(t, err)
-	_, err = db.network.OpenDB("party2-replica1").Exec("INSERT INTO " + db.name + ".deals (seller, price) VALUES ('party2', 99)")
-	require.NoError(t, err)
+	otherParty := db.network.OpenDB("party2-replica1")
+	waitForLedger := func(waiter, writer *sql.DB) {
+		require.Equal(t, "1", sqltest.QueryText(t, waiter, "SELECT WAIT_FOR_HEIGHT("+sqltest.QueryText(t, writer, "SELECT LEDGER_HEIGHT()")+", 60)"))
+	}
+	waitForLedger(otherParty, db.DB)
+	sqltest.ExecuteAll(t, otherParty, "INSERT INTO "+db.name+".deals (seller, price) VALUES ('party2', 99)")
+	waitForLedger(db.DB, otherParty)
 	db.runProgram("", python, "sqlalchemy_client.py")
 }
 
