@@ -23,6 +23,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [origin-cost](origin-cost.md) | A transaction's CPU time at its origin: coroutines, timed polls and the cost of a refusal |
 | | [operations](operations.md) | Keys, secrets and systemd units that survive a restore |
 | | [fault-suite](fault-suite.md) | Checking the guarantees from the clients' side |
+| | [promise-check](promise-check.md) | Each promise, checked with all features in one network and during an upgrade |
 | | [network-simulation](network-simulation.md) | All roles on a virtual clock, exact repetition, and the reverted fixes that it finds |
 | | [load-generator](load-generator.md) | The benchmark's own CPU cost, and checks in bounded memory |
 | Ordering | [ordering-raft-log](ordering-raft-log.md) | The ledger as the Raft log, and elections |

@@ -83,7 +83,7 @@ func (c *client) runWorkload(ctx context.Context, replicas []cluster.Node, bodie
 		if err != nil && !errors.Is(err, errRolledBack) && sqlclient.ClassifyError(err) != sqlclient.Conflict {
 			time.Sleep(errorBackoff)
 		}
-		time.Sleep(time.Duration(c.random.ExpFloat64() * float64(thinkTime+c.workload.AddedThinkTime)))
+		time.Sleep(time.Duration(c.random.ExpFloat64() * float64(thinkTime+c.workload.AddedThinkTime+time.Duration(c.catchUpThinkTime.Load()))))
 	}
 }
 

@@ -21,21 +21,27 @@ type feedRow struct {
 	A, B string
 }
 
+// subscription belongs to one goroutine at a time.
+type subscription struct {
+	cursor  string
+	changes []history.FeedChange
+}
+
 // followFeed moves its cursor to a random replica node, of any party, at least once a second.
 func (s *Session) followFeed(ctx context.Context) {
 	random := s.newClient(0, 0).random
 	for ; ctx.Err() == nil; time.Sleep(errorBackoff) {
 		requestContext, cancel := context.WithTimeout(ctx, time.Second)
-		_ = s.readFeed(requestContext, DrawElement(random, s.Network.ListNodes(proof.RoleReplica)), true, 1+random.IntN(200)) // Faults break streams.
+		_ = s.readFeed(requestContext, &s.feed, DrawElement(random, s.Network.ListNodes(proof.RoleReplica)), true, 1+random.IntN(200)) // Faults break streams.
 		cancel()
 	}
 }
 
-// readFeed records up to maxChangeCount changes after s.feedCursor, so it may stop inside a transaction.
-func (s *Session) readFeed(ctx context.Context, replica cluster.Node, isFollowing bool, maxChangeCount int) error {
-	response, err := sendRequest(ctx, replica, http.MethodGet, fmt.Sprintf("/v1/feed?table=trade.lists&follow=%t&cursor=%s", isFollowing, s.feedCursor))
+// readFeed records up to maxChangeCount changes after the cursor of feed, so it may stop inside a transaction.
+func (s *Session) readFeed(ctx context.Context, feed *subscription, replica cluster.Node, isFollowing bool, maxChangeCount int) error {
+	response, err := sendRequest(ctx, replica, http.MethodGet, fmt.Sprintf("/v1/feed?table=trade.lists&follow=%t&cursor=%s", isFollowing, feed.cursor))
 	if refusal, isRefusal := errors.AsType[*apiclient.StatusError](err); isRefusal && refusal.StatusCode == http.StatusBadRequest && s.errorCount.Add(1) <= maximumReportedErrors {
-		s.t.Errorf("%s refused the feed's cursor=%s: %v", replica.Name, s.feedCursor, err)
+		s.t.Errorf("%s refused the feed's cursor=%s: %v", replica.Name, feed.cursor, err)
 	}
 	if err != nil {
 		return err
@@ -52,10 +58,10 @@ func (s *Session) readFeed(ctx context.Context, replica cluster.Node, isFollowin
 		} else if err != nil {
 			return err
 		}
-		s.feedCursor = event.Cursor
+		feed.cursor = event.Cursor
 		if !slices.Contains([]string{"progress", "create_table", "alter_table"}, event.Operation) {
 			key := history.Key(2 * event.New.ID)
-			s.history.FeedChanges = append(s.history.FeedChanges,
+			feed.changes = append(feed.changes,
 				history.FeedChange{Position: event.Position, Key: key, Old: parseList(event.Old.A), New: parseList(event.New.A)},
 				history.FeedChange{Position: event.Position, Key: key + 1, Old: parseList(event.Old.B), New: parseList(event.New.B)})
 			maxChangeCount--

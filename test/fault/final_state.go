@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,8 +53,8 @@ func (s *Session) readFinalState() {
 		require.NoError(s.t, err)
 		_, err = c.runTransaction(replica, (*attempt).sumAllItems)
 		require.NoError(s.t, err)
-		s.history.Replicas = append(s.history.Replicas, s.readReplicaState(replica, last.Receipt.LedgerEntry))
 	}
+	s.readReplicaStates(s.Network.listReadingNodes(), last.Receipt.LedgerEntry)
 	s.history.FinalLists = map[history.Key][]int64{}
 	_, err := s.Network.Dial(replicas[0].Name).Query(finalQueries[0], collectLists(s.history.FinalLists))
 	require.NoError(s.t, err)
@@ -61,7 +62,8 @@ func (s *Session) readFinalState() {
 	_, err = s.Network.Dial(replicas[0].Name).Query("SELECT id, price FROM orders",
 		func(row *sqlclient.Row) { s.history.FinalOrders[row.Int(0)] = row.Int(1) })
 	require.NoError(s.t, err)
-	require.NoError(s.t, s.readFeed(s.t.Context(), replicas[0], false, math.MaxInt))
+	require.NoError(s.t, s.readFeed(s.t.Context(), &s.feed, replicas[0], false, math.MaxInt))
+	s.history.FeedChanges = s.feed.changes
 	s.collectAlarms()
 	s.requireDeferredLookup(replicas[0])
 	verifiers := s.Network.ListNodes(proof.RoleVerifier)
@@ -80,12 +82,16 @@ func (s *Session) readFinalState() {
 func (s *Session) exportLists(verifier cluster.Node, height uint64) history.Export {
 	directory := filepath.Join(s.t.TempDir(), "export")
 	require.NoError(s.t, s.Network.AuditTable(verifier, "trade.lists", proof.Height(height), directory), "height=%d from %s", height, verifier.Name)
+	return s.readExportedLists(directory, verifier.Name, height)
+}
+
+func (s *Session) readExportedLists(directory, sourceName string, height uint64) history.Export {
 	content, err := os.ReadFile(filepath.Join(directory, "rows.csv"))
 	require.NoError(s.t, err)
 	records, err := csv.NewReader(bytes.NewReader(content)).ReadAll()
 	require.NoError(s.t, err)
 	require.Equal(s.t, []string{"id", "group_id", "a", "b"}, records[0])
-	export := history.Export{Verifier: verifier.Name, Height: height, Lists: map[history.Key][]int64{}}
+	export := history.Export{Verifier: sourceName, Height: height, Lists: map[history.Key][]int64{}}
 	for _, record := range records[1:] {
 		rowID, err := strconv.ParseInt(record[0], 10, 64)
 		require.NoError(s.t, err)
@@ -94,32 +100,48 @@ func (s *Session) exportLists(verifier cluster.Node, height uint64) history.Expo
 	return export
 }
 
-func (s *Session) readReplicaState(replica cluster.Node, last history.LedgerEntry) history.ReplicaState {
-	state := history.ReplicaState{Node: replica.Name, Party: replica.Party}
-	conn := s.Network.Dial(replica.Name)
-	rowCount, err := conn.Query("SELECT position, height, transaction_hash, outcome, abort_reason FROM ledger.transactions WHERE position <= ? ORDER BY position",
+// readReplicaStates reads all nodes at once, because a pruned one needs round trips to its verifier for each batch.
+func (s *Session) readReplicaStates(replicas []cluster.Node, last history.LedgerEntry) {
+	s.history.Replicas = make([]history.ReplicaState, len(replicas))
+	errs := make([]error, len(replicas))
+	var readers sync.WaitGroup
+	for index, replica := range replicas {
+		conn, state := s.Network.Dial(replica.Name), &s.history.Replicas[index]
+		state.Node, state.Party = replica.Name, replica.Party
+		readers.Go(func() { errs[index] = readReplicaState(conn, last, state) })
+	}
+	readers.Wait()
+	for index, replica := range replicas {
+		require.NoError(s.t, errs[index], replica.Name)
+		require.EqualValues(s.t, last.Position, len(s.history.Replicas[index].Entries), "rows of ledger.transactions on %s", replica.Name)
+		require.EqualValues(s.t, last.Height, len(s.history.Replicas[index].Digests), "rows of ledger.batches on %s", replica.Name)
+		s.collectCounters(replica)
+	}
+}
+
+func readReplicaState(conn *sqlclient.Conn, last history.LedgerEntry, state *history.ReplicaState) error {
+	_, err := conn.Query("SELECT position, height, transaction_hash, outcome, abort_reason FROM ledger.transactions WHERE position <= ? ORDER BY position",
 		func(row *sqlclient.Row) {
 			state.AbortReasons = append(state.AbortReasons, row.Text(4))
 			state.Entries = append(state.Entries, history.LedgerEntry{
 				Position: uint64(row.Int(0)), Height: uint64(row.Int(1)), TransactionHash: row.Text(2), IsCommitted: row.Text(3) == "committed",
 			})
 		}, last.Position)
-	require.NoError(s.t, err, replica.Name)
-	require.EqualValues(s.t, last.Position, rowCount, "rows of ledger.transactions on %s", replica.Name)
-
-	rowCount, err = conn.Query("SELECT state_digest FROM ledger.batches WHERE height <= ? ORDER BY height",
-		func(row *sqlclient.Row) { state.Digests = append(state.Digests, row.Text(0)) }, last.Height)
-	require.NoError(s.t, err, replica.Name)
-	require.EqualValues(s.t, last.Height, rowCount, "rows of ledger.batches on %s", replica.Name)
-
-	for _, query := range finalQueries {
-		_, err := conn.Query(query, func(row *sqlclient.Row) { state.Rows = append(state.Rows, fmt.Sprint(row)) })
-		require.NoError(s.t, err, replica.Name)
+	if err != nil {
+		return err
 	}
-	s.collectCounters(replica)
+	_, err = conn.Query("SELECT state_digest FROM ledger.batches WHERE height <= ? ORDER BY height",
+		func(row *sqlclient.Row) { state.Digests = append(state.Digests, row.Text(0)) }, last.Height)
+	if err != nil {
+		return err
+	}
+	for _, query := range finalQueries {
+		if _, err := conn.Query(query, func(row *sqlclient.Row) { state.Rows = append(state.Rows, fmt.Sprint(row)) }); err != nil {
+			return err
+		}
+	}
 	state.Countersignatures, err = readCountersignatures(conn, 1)
-	require.NoError(s.t, err, replica.Name)
-	return state
+	return err
 }
 
 // collectCounters shows which mechanisms the run has exercised.

@@ -14,10 +14,12 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
-	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
+
+// roleReadOnly, in a manifest, keeps a read-only node out of the replica nodes, all of which must commit.
+const roleReadOnly proof.Role = "read-only replica"
 
 // Backend runs the nodes of one network, as processes or in a simulation. Methods without a comment behave like
 // those of cluster.Cluster and cluster.Network.
@@ -48,6 +50,8 @@ type Backend interface {
 type Network struct {
 	Backend
 	t *testing.T
+	// catchUpTimeout limits the waits for a status, and the statements of Dial's connections.
+	catchUpTimeout time.Duration
 }
 
 // ListAllNodes returns the nodes of every role. The caller owns the slice.
@@ -55,6 +59,11 @@ func (n Network) ListAllNodes() []cluster.Node { return slices.Clone(n.GetManife
 
 // ListNodes returns the nodes of one role.
 func (n Network) ListNodes(role proof.Role) []cluster.Node { return n.GetManifest().ListNodes(role) }
+
+// listReadingNodes returns the replica nodes, and then the read-only ones.
+func (n Network) listReadingNodes() []cluster.Node {
+	return append(n.ListNodes(proof.RoleReplica), n.ListNodes(roleReadOnly)...)
+}
 
 // ListParties returns the names of the parties.
 func (n Network) ListParties() (names []string) {
@@ -92,7 +101,9 @@ func (n Network) StartAll() {
 			require.NoError(n.t, n.StartNode(member.Name))
 		}
 	}
-	clustertest.WaitUntil(n.t, func() error {
+	ctx, cancel := context.WithTimeout(n.t.Context(), n.catchUpTimeout)
+	defer cancel()
+	require.NoError(n.t, cluster.WaitUntil(ctx, func() error {
 		for _, member := range n.GetManifest().Nodes {
 			require.True(n.t, n.IsRunning(member.Name), "%s has ended; see %s", member.Name, member.LogFile)
 		}
@@ -102,13 +113,13 @@ func (n Network) StartAll() {
 			}
 		}
 		return nil
-	})
+	}))
 }
 
 // WaitForStatus waits until the node's status satisfies isExpected, and returns that status.
 func (n Network) WaitForStatus(name string, isExpected func(httpapi.Status) bool) (last httpapi.Status) {
 	n.t.Helper()
-	ctx, cancel := context.WithTimeout(n.t.Context(), clustertest.Timeout)
+	ctx, cancel := context.WithTimeout(n.t.Context(), n.catchUpTimeout)
 	defer cancel()
 	require.NoError(n.t, n.GetNode(name).WaitForStatus(ctx, func(status httpapi.Status) bool {
 		last = status
@@ -121,7 +132,7 @@ func (n Network) WaitForStatus(name string, isExpected func(httpapi.Status) bool
 func (n Network) Dial(name string) *sqlclient.Conn {
 	n.t.Helper()
 	replica := n.GetNode(name)
-	conn, err := sqlclient.Dial(n.t.Context(), replica.DSN, sqlclient.Options{Timeout: clustertest.Timeout, Sockets: replica.Sockets})
+	conn, err := sqlclient.Dial(n.t.Context(), replica.DSN, sqlclient.Options{Timeout: n.catchUpTimeout, Sockets: replica.Sockets})
 	require.NoError(n.t, err)
 	n.t.Cleanup(conn.Close)
 	return conn

@@ -1,10 +1,13 @@
 package fault
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +26,10 @@ type processBackend struct {
 	handleExit func(cluster.Node, string)
 	// activationArguments submit the proposal for the latest format version. They are nil once that has begun.
 	activationArguments []string
+	// manifest, if set, replaces that of all planned nodes.
+	manifest atomic.Pointer[cluster.Manifest]
+	// binaries holds, by node name, the executables that replace the current code.
+	binaries sync.Map
 }
 
 func newProcessBackend(t *testing.T, options cluster.Options) *processBackend {
@@ -35,11 +42,19 @@ func newProcessBackend(t *testing.T, options cluster.Options) *processBackend {
 
 func (s *Session) getProcesses() *processBackend { return s.Network.Backend.(*processBackend) }
 
-func (b *processBackend) GetManifest() *cluster.Manifest { return &b.Manifest }
+func (b *processBackend) GetManifest() *cluster.Manifest {
+	return cmp.Or(b.manifest.Load(), &b.Manifest)
+}
 
 func (b *processBackend) SetExitHandler(handle func(cluster.Node, string)) { b.handleExit = handle }
 
-func (b *processBackend) StartNode(name string) error { return b.Cluster.StartNode(name) }
+func (b *processBackend) StartNode(name string) error {
+	member, err := b.FindNode(name)
+	if binary, isReplaced := b.binaries.Load(name); isReplaced && err == nil {
+		return b.Cluster.StartNode(name, append([]string{binary.(string)}, member.Command[1:]...)...)
+	}
+	return b.Cluster.StartNode(name)
+}
 
 func (*processBackend) GetDisk(string) vfs.FS { return vfs.Default }
 

@@ -63,8 +63,13 @@ type Session struct {
 	cancelClients                              context.CancelFunc
 	clients, lookups                           sync.WaitGroup
 
-	// feedCursor and history.FeedChanges belong to followFeed while the clients run.
-	feedCursor string
+	// feed belongs to followFeed while the clients run.
+	feed subscription
+	// extension, if set before the clients start, adds its own.
+	extension extension
+
+	// catchUpThinkTime is a time.Duration that slows the clients while a node catches up.
+	catchUpThinkTime atomic.Int64
 
 	// damagedNodes holds the names of the nodes that run on a damaged disk.
 	damagedNodes sync.Map
@@ -78,6 +83,15 @@ type Session struct {
 	refusedLookups []refusedLookup
 }
 
+// extension is a workload that only one Backend supports.
+type extension interface {
+	startClients(ctx context.Context, seed uint64)
+	// finishWrites runs once the clients have stopped.
+	finishWrites()
+	// readFinalState runs after the Session's, when every node has applied the last commit.
+	readFinalState()
+}
+
 type pendingLookup struct {
 	key        string
 	lastAnswer error
@@ -86,7 +100,7 @@ type pendingLookup struct {
 // NewSession starts the network, whose genesis file must have the database "trade", and creates the workload's tables.
 func NewSession(t *testing.T, backend Backend, workload Workload, totals *Statistics) *Session {
 	s := &Session{
-		Network: Network{backend, t}, Statistics: totals, t: t, workload: workload, startTime: time.Now(), feedCursor: "start",
+		Network: Network{backend, t, clustertest.Timeout}, Statistics: totals, t: t, workload: workload, startTime: time.Now(), feed: subscription{cursor: "start"},
 		history:          history.History{SignatureSamples: map[string][]history.Countersignature{}, AdmissionHeights: map[string]uint64{}},
 		lastCommitStarts: map[string]time.Duration{}, pendingLookups: map[*history.Transaction]pendingLookup{},
 	}
@@ -150,6 +164,9 @@ func (s *Session) executeOnce(nodeName, idempotencyKey, statement string) {
 // history.json to outputDirectory.
 func (s *Session) CheckHistory(outputDirectory string) {
 	s.stopClients()
+	if s.extension != nil {
+		s.extension.finishWrites()
+	}
 	s.readFinalState()
 	if s.workload.UsesErasure {
 		s.checkErasures()
@@ -160,6 +177,10 @@ func (s *Session) CheckHistory(outputDirectory string) {
 	}
 	if s.workload.UsesConstraints {
 		s.readFinalConstrainedRows()
+	}
+	if s.extension != nil {
+		s.extension.readFinalState()
+		s.collectAlarms()
 	}
 	s.LogEvent("checking %d transactions, with at most %d receipts in one second", len(s.history.Transactions), computePeakReceiptRate(&s.history))
 	s.Statistics.addHistory(&s.history)
@@ -258,6 +279,9 @@ func (s *Session) startClients(seed uint64) {
 	}
 	if s.workload.UsesConstraints {
 		s.startConstraintClients(ctx, seed<<24)
+	}
+	if s.extension != nil {
+		s.extension.startClients(ctx, seed<<40)
 	}
 }
 

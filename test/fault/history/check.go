@@ -24,6 +24,9 @@ const (
 	Auditable        Guarantee = "auditable"
 	SignedOnce       Guarantee = "signed once"
 	CompleteFeed     Guarantee = "complete feed"
+	Authorized       Guarantee = "authorized"
+	Confidential     Guarantee = "confidential"
+	Erased           Guarantee = "erased"
 )
 
 const maximumViolationsPerGuarantee = 5
@@ -60,11 +63,16 @@ func Check(history *History) []Violation {
 	c.checkReplicasAgree()
 	c.checkReadHeights()
 	c.checkExports()
-	c.checkFeed()
+	for _, changes := range append([][]FeedChange{c.FeedChanges}, c.SnapshotFeeds...) {
+		c.checkFeed(changes)
+	}
 	c.checkAccounts()
 	c.checkItems()
 	c.checkTables()
 	c.checkConstraints()
+	c.checkRules()
+	c.checkOffers()
+	c.checkDocuments()
 	c.checkPrices(false)
 	c.checkPrices(true)
 	c.checkFreshness()

@@ -3,16 +3,17 @@ package history
 import "slices"
 
 // checkFeed requires the changes to build the final lists, each append at the position in its receipt.
-func (c *checker) checkFeed() {
+// The rows of a snapshot come first, and have no position.
+func (c *checker) checkFeed(changes []FeedChange) {
 	lists := map[Key][]int64{}
 	var lastPosition uint64
-	for _, change := range c.FeedChanges {
+	for _, change := range changes {
 		if change.Position < lastPosition || !slices.Equal(change.Old, lists[change.Key]) || !hasPrefix(change.New, change.Old) {
 			c.reportViolation(CompleteFeed, "%+v follows position=%d and the list %v", change, lastPosition, lists[change.Key])
 			return
 		}
 		for _, value := range change.New[len(change.Old):] {
-			if writer := c.writers[element{change.Key, value}]; writer != nil && writer.Receipt != nil && writer.Receipt.Position != change.Position {
+			if writer := c.writers[element{change.Key, value}]; change.Position != 0 && writer != nil && writer.Receipt != nil && writer.Receipt.Position != change.Position {
 				c.reportViolation(CompleteFeed, "%+v has the append of %v", change, writer)
 			}
 		}

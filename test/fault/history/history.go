@@ -22,6 +22,8 @@ type History struct {
 	Damages          []Damage
 	Misbehaviors     []Misbehavior
 	FeedChanges      []FeedChange
+	// SnapshotFeeds holds the changes of each further subscription, which began with a snapshot.
+	SnapshotFeeds [][]FeedChange
 	// AdmissionHeights holds the height of the change that admitted each party that is not a founder.
 	AdmissionHeights map[string]uint64
 
@@ -76,6 +78,9 @@ type Transaction struct {
 	Price          *PriceAccess    `json:",omitempty"`
 
 	ConstrainedStatement *ConstrainedStatement `json:",omitempty"`
+	RuledStatement       *RuledStatement       `json:",omitempty"`
+	OfferStatement       *OfferStatement       `json:",omitempty"`
+	DocumentStatement    *DocumentStatement    `json:",omitempty"`
 
 	// ReservationCount is the number of reservation rows that the transaction read.
 	ReservationCount   int  `json:",omitempty"`

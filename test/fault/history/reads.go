@@ -106,6 +106,12 @@ func getSnapshotLabel(transaction *Transaction) (label Label, found bool) {
 	if statements := transaction.ItemStatements; len(statements) > 0 {
 		return statements[0].Label, !statements[0].IsWrite() && !statements[0].IsHistorical
 	}
+	if statement := transaction.OfferStatement; statement != nil {
+		return statement.Label, statement.Action == ReadOffer
+	}
+	if statement := transaction.DocumentStatement; statement != nil {
+		return statement.Label, !statement.IsWrite && !statement.IsHistorical
+	}
 	for _, operation := range transaction.Operations {
 		if operation.Appended == 0 {
 			return operation.Label, !operation.IsHistorical

@@ -104,12 +104,19 @@ func (server *S3Server) ListObjects(t testing.TB, namePrefix string) (names []st
 	return names
 }
 
+// ReadObject returns the content of an object below the URL.
+func (server *S3Server) ReadObject(t testing.TB, name string) ([]byte, error) {
+	object, err := server.client.GetObject(t.Context(), bucketName, prefix+"/"+name, minio.GetObjectOptions{})
+	if err != nil {
+		return nil, err
+	}
+	defer object.Close()
+	return io.ReadAll(object)
+}
+
 // EditObject replaces an object with the result of edit, or deletes it if that is nil. restore writes the original content.
 func (server *S3Server) EditObject(t testing.TB, name string, edit func([]byte) []byte) (restore func()) {
-	object, err := server.client.GetObject(t.Context(), bucketName, prefix+"/"+name, minio.GetObjectOptions{})
-	require.NoError(t, err)
-	defer object.Close()
-	original, err := io.ReadAll(object)
+	original, err := server.ReadObject(t, name)
 	require.NoError(t, err)
 	if content := edit(bytes.Clone(original)); content == nil {
 		require.NoError(t, server.client.RemoveObject(t.Context(), bucketName, prefix+"/"+name, minio.RemoveObjectOptions{}))
