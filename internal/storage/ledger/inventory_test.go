@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/storage/inventory"
 	"github.com/vinterhall/vinterdb/internal/storage/ledger"
@@ -70,4 +71,23 @@ func TestAdoptedLedgerOfAnotherLogOrWithAWrongNodeIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	cover[0][0] ^= 1
 	require.Error(t, store.VerifyAdopted(point, cover))
+}
+
+func TestAdoptedLedgerHasTheBatchesThatItsSourceRepaired(t *testing.T) {
+	const repairedHeight = 100
+	complete := newCompleteLedger(t, 700)
+	disk := complete.createSealedLedger()
+	source := complete.openSealing(disk)
+	batch, readErr := complete.ReadBatch(repairedHeight)
+	hashes, proofErr := complete.ProveBatch(repairedHeight, source.Height())
+	require.NoError(t, errors.Join(readErr, proofErr, source.RepairBatch(batch, source.Checkpoint(), hashes), source.SyncRepairs()))
+	_, err := source.ExportSealed(inventory.NewDirectoryWriter(disk, "/export"), math.MaxUint64)
+	require.NoError(t, errors.Join(err, source.Close(), durable.ReplaceDirectory(disk, "/ledger", "/export")))
+
+	adopted := complete.openSealing(disk)
+	complete.copyBatches(adopted.Store, 700)
+	_, err = adopted.VerifyBatch(2*repairedHeight, adopted.Checkpoint())
+	require.NoError(t, err)
+	_, err = adopted.VerifyBatch(repairedHeight, adopted.Checkpoint())
+	bugtest.ExpectFailure(t, "journal/bugs/inventory-lacks-repaired-batches.md", err)
 }
