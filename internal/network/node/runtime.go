@@ -273,7 +273,9 @@ func (runtime *Runtime) serve(ctx context.Context, runRole RoleFunc) error {
 		defer stopServers()
 		return runRole(roleContext, runtime)
 	})
-	if err := group.Wait(); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
+	err = group.Wait()
+	// The end of ctx closes the archive, which fails the reads that wait for it.
+	if isInterrupted := ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, archive.ErrUnavailable)); err != nil && !isInterrupted {
 		return err
 	}
 	return context.Cause(ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/network/node"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
+	"github.com/vinterhall/vinterdb/internal/storage/archive"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 )
@@ -95,4 +97,36 @@ func TestRunRestartsTheRoleAndChecksIt(t *testing.T) {
 	}
 	require.ErrorIs(t, node.Run(t.Context(), configPath, io.Discard, proof.RoleLog, runRole), io.ErrShortWrite)
 	require.ErrorContains(t, node.Run(t.Context(), configPath, io.Discard, proof.RoleReplica, runRole), "role log, expected replica")
+}
+
+// Replay returns such an error if it is reading an evicted row when the node stops or restarts.
+func TestInterruptedArchiveReadFailsNeitherARestartNorAShutdown(t *testing.T) {
+	configPath, _ := writeLogNodeFiles(t)
+	ctx, stopNode := context.WithCancel(t.Context())
+	defer stopNode()
+	readErr, startCount := fmt.Errorf("apply batch: %w", archive.ErrUnavailable), 0
+	require.NoError(t, node.Run(ctx, configPath, io.Discard, proof.RoleLog, func(ctx context.Context, runtime *node.Runtime) error {
+		if startCount++; startCount > 1 {
+			stopNode()
+		} else if err := requestRestart(t.Context(), runtime); err != nil {
+			return err
+		}
+		<-ctx.Done()
+		return readErr
+	}))
+	require.Equal(t, 2, startCount)
+	require.ErrorIs(t, node.Run(t.Context(), configPath, io.Discard, proof.RoleLog, func(context.Context, *node.Runtime) error { return readErr }), readErr)
+}
+
+func requestRestart(ctx context.Context, runtime *node.Runtime) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+runtime.Config.HTTP.Listen+"/v1/restart", nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+operatorToken)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
 }
