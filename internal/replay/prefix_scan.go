@@ -18,9 +18,8 @@ func (executor *executor) visitPrefixEntries(prefix indexPrefix, value []byte, v
 	if err := executor.chargeWork(workPerScan); err != nil {
 		return err
 	}
-	if executor.prestager != nil && prefix.isUniqueKey() {
-		executor.prestager.assumeAbsence(prefix, value)
-		return nil
+	if executor.prestager != nil {
+		return executor.prestager.assumeAbsence(prefix, value)
 	}
 	executor.boundBuffer = table.AppendPrefixEnd(append(executor.boundBuffer[:0], value...))
 	cursor := prefixCursor{executor: executor, schema: prefix.schema, unread: state.Range{Index: prefix.index.ID, Lower: value, Upper: executor.boundBuffer}}

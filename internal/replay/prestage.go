@@ -130,6 +130,7 @@ func (stager *prestager) Get(id table.ID, key []byte) (state.Row, bool, error) {
 	return row, row.Data != nil, nil
 }
 
+// Scan and ScanVersions complete rowReader. assumeAbsence precedes them.
 func (stager *prestager) Scan(id table.ID, _ *table.Schema, bounds state.Range) *state.Iterator {
 	return stager.ScanVersions(id, bounds)
 }
@@ -139,8 +140,12 @@ func (stager *prestager) ScanVersions(table.ID, state.Range) *state.Iterator {
 	return new(state.Iterator)
 }
 
-// assumeAbsence replaces the scan of a unique key.
-func (stager *prestager) assumeAbsence(prefix indexPrefix, value []byte) {
+// assumeAbsence replaces the scan of a unique key, and refuses any other.
+func (stager *prestager) assumeAbsence(prefix indexPrefix, value []byte) error {
+	if !prefix.isUniqueKey() {
+		stager.hasUnlistedRead = true
+		return errNotPrefetched
+	}
 	lists := stager.absentKeys
 	position := slices.IndexFunc(lists, func(list state.AbsentKeys) bool { return list.Index == prefix.index })
 	if position < 0 {
@@ -148,6 +153,7 @@ func (stager *prestager) assumeAbsence(prefix indexPrefix, value []byte) {
 		stager.absentKeys[position].Reset(stager.store.Snapshot(), prefix.schema, prefix.index)
 	}
 	stager.absentKeys[position].Add(stager.copyKey(value))
+	return nil
 }
 
 // stageBody is stageWrites for a transaction of the batch.

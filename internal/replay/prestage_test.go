@@ -117,3 +117,26 @@ func TestPrestagingOnAnOutdatedStateChangesNoResult(t *testing.T) {
 		requireReproducible(t, ledger, seed)
 	}
 }
+
+func TestPrestagedWorkCountsTowardTheLimit(t *testing.T) {
+	prestagedCount := 0
+	ledger := replaytest.New(t, replaytest.Options{
+		Replay: replay.Options{MinPrestagedWrites: 1}, EditLimits: func(limits *proof.Limits) { limits.MaxTransactionWorkBytes = 64 << 10 },
+		OnBatch: func(_ *proof.Batch, result *replay.Result) { prestagedCount += result.PrestagedCount },
+	})
+	schema := ledger.CreateTable(1, newItemSchema("items"))
+	// Each range takes less work than the inserts, so some transaction exceeds the limit only through those.
+	var ranges []txbody.Range
+	for id := int64(0); ; id++ {
+		ledger.Now = ledger.Now.Add(2 * replay.BudgetRefillTime)
+		body := ledger.NewBody(schema, insertItem(schema, 3*id, 0, ""), insertItem(schema, 3*id+1, 0, ""), insertItem(schema, 3*id+2, 0, ""))
+		ranges = append(ranges, txbody.Range{Lower: []byte{1}, Upper: []byte{2}})
+		body.Tables[0].Ranges = ranges
+		if outcome := ledger.Commit(1, body); !outcome.IsCommitted() {
+			requireAbort(t, proof.OutcomeLimitExceeded, "max_transaction_work_bytes", outcome)
+			require.EqualValues(t, id, prestagedCount)
+			break
+		}
+	}
+	requireReproducible(t, ledger, 1)
+}
