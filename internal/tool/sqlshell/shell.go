@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/go-sql-driver/mysql"
 	"golang.org/x/term"
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
@@ -18,11 +19,15 @@ import (
 )
 
 var (
-	writePattern = regexp.MustCompile(`(?i)^(insert|update|delete|replace|load)\b`)
+	writePattern     = regexp.MustCompile(`(?i)^(insert|update|delete|replace|load)\b`)
+	localLoadPattern = regexp.MustCompile(`(?is)^(/\*.*?\*/\s*)*load\s+data\s+(\w+\s+)?local\b`)
 	// The driver returns either rows or an affected-row count, and must be told which beforehand.
 	commitResultPattern = regexp.MustCompile(`(?is)^set\b.*\bledger_commit_result\s*:?=\s*['"]?(\w+)`)
 	exitPattern         = regexp.MustCompile(`(?i)^\s*(exit|quit|\\q)\s*;?\s*$`)
 )
+
+// A script can come from another party, and must not be able to publish a local file such as a key.
+var errLocalFile = errors.New("this shell sends no local file for LOAD DATA LOCAL; use `vinterdb import` or `mariadb --local-infile`")
 
 // Shell runs statements on one connection. Rows go to its output; everything else goes to its
 // message stream, so that redirecting the output captures exactly the rows.
@@ -33,6 +38,8 @@ type Shell struct {
 	writesReturnRows bool
 	// keepsRowCount says that SHOW WARNINGS leaves ROW_COUNT() unchanged.
 	keepsRowCount bool
+	// sendsLocalFiles is the DSN's parameter allowAllFiles.
+	sendsLocalFiles bool
 }
 
 // Open connects to dsn. When ctx ends, the statement in progress fails.
@@ -44,13 +51,14 @@ func Open(ctx context.Context, dsn string, format Format, output, messages io.Wr
 	if err != nil {
 		return nil, err
 	}
+	config, _ := mysql.ParseDSN(dsn) // Dial has parsed it.
 	// Earlier releases reject the variable.
 	_, err = conn.Exec("SET ledger_warnings_keep_row_count = 1")
 	if err != nil && sqlclient.GetErrorNumber(err) == 0 {
 		conn.Close()
 		return nil, err
 	}
-	return &Shell{conn: conn, format: format, output: output, messages: messages, keepsRowCount: err == nil}, nil
+	return &Shell{conn: conn, format: format, output: output, messages: messages, keepsRowCount: err == nil, sendsLocalFiles: config.AllowAllFiles}, nil
 }
 
 // Close closes the connection, which rolls back an open transaction.
@@ -153,6 +161,9 @@ func (s *Shell) runStatements(statements []string) error {
 }
 
 func (s *Shell) runStatement(statement string) error {
+	if !s.sendsLocalFiles && localLoadPattern.MatchString(statement) { // The driver would load an empty file and then close the connection.
+		return errLocalFile
+	}
 	if writePattern.MatchString(statement) && !s.writesReturnRows {
 		affectedRows, err := s.conn.Exec(statement)
 		if err == nil {

@@ -1,9 +1,12 @@
 package sqlshell
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/go-sql-driver/mysql"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/sql/sqltest"
@@ -30,6 +33,28 @@ func TestShellPrintsWarningOfWrite(t *testing.T) {
 	output, messages := runScriptOnPrices(t, "INSERT IGNORE INTO prices VALUES (1), (4), (5); SELECT ROW_COUNT(); DROP TABLE IF EXISTS absent; BEGIN; DELETE FROM prices; COMMIT")
 	require.Equal(t, "2\n", output)
 	require.Regexp(t, `^Warning 1062: .*\nNote 1051: .*\n$`, messages)
+}
+
+func TestShellRefusesLocalFileAndKeepsItsConnection(t *testing.T) {
+	node, path := sqltest.NewNetwork(t, nil).StartNode(1, nil), filepath.Join(t.TempDir(), "prices.csv")
+	sqltest.ExecuteAll(t, node.OpenDB(""), "CREATE TABLE prices (id INT PRIMARY KEY)")
+	require.NoError(t, os.WriteFile(path, []byte("1\n2\n"), 0o600))
+	config, err := mysql.ParseDSN(node.FormatDSN(sqltest.AdminUser, sqltest.AdminPassword))
+	require.NoError(t, err)
+	var output, messages strings.Builder
+	for _, config.AllowAllFiles = range []bool{false, true} {
+		shell, err := Open(t.Context(), config.FormatDSN(), FormatTSV, &output, &messages)
+		require.NoError(t, err)
+		defer shell.Close()
+		err = shell.RunScript(t.Context(), strings.NewReader("/* prices */ load data\nLOCAL INFILE '"+path+"' INTO TABLE prices"))
+		if config.AllowAllFiles {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "line 2: this shell sends no local file")
+		}
+		require.NoError(t, shell.RunScript(t.Context(), strings.NewReader("SELECT COUNT(*) FROM prices")))
+	}
+	require.Equal(t, "0\n2\n", output.String())
 }
 
 func TestShellLabelsFailureOnStaleNode(t *testing.T) {
