@@ -314,6 +314,32 @@ func TestRequestsOnTheNewBranchEraseWhatOnlyAnAbandonedBranchHad(t *testing.T) {
 	})
 }
 
+func TestPrunedNodeTakesNoCurrentValueForAbandoned(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		const replica = "party1-replica1"
+		s.restartNodes([]string{replica}, func(name string) {
+			s.getMachine(name).config.Storage.HistoryRetention = nodeconfig.Retention(time.Second)
+		})
+		s.createDeliveries("BY ('party1', 'party2')")
+		recovery := s.prepareRecovery("new", []cluster.Node{s.Network.GetNode("party3-verifier")}, true)
+		s.executeAt(replica, "INSERT INTO deliveries VALUES (100, 0, 'Ada')")
+		contents := s.readCiphertexts(replica)
+		for count := 0; s.getStatus(replica).PrunedHeight <= recovery.Change.Action.GetBranchChange().SurvivingHeight; count++ {
+			require.Less(s.t, count, 1000)
+			s.executeAt(replica, "UPDATE deliveries SET kind = kind + 1 WHERE id = 9")
+			time.Sleep(time.Second)
+		}
+		s.Network.KillNodes(cluster.ListNames(s.Network.ListNodes(proof.RoleLog))...)
+		s.executeRecovery(recovery)
+		s.waitForEpoch(s.listRunningPartyNodes(), recovery.epoch)
+
+		s.executeAt(replica, formatErasure(3), formatErasure(100))
+		require.True(s.t, hasPart(s.readAllFiles(s.GetDisk("party1-verifier"), "/data/branches"), contents[bidCount]))
+		s.executeAt("party2-replica1", formatErasure(3), formatErasure(100))
+		s.requireErased(contents[bidCount:], contents[3])
+	})
+}
+
 func TestEmptyNodesJoinABranchWhoseCurrentValueIsErased(t *testing.T) {
 	runScenario(t, func(s *simulation) {
 		const replica = "party1-replica1"

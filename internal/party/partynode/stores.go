@@ -151,8 +151,11 @@ func (partyNode *Node) discardAbove(ctx context.Context, height proof.Height) er
 
 // indexAbandonedPayloads lets requests on the new branch reach the payloads above height. Without readable history the node keeps none of them.
 func (partyNode *Node) indexAbandonedPayloads(ctx context.Context, source *state.Store, height proof.Height) error {
-	runtime := partyNode.runtime
-	err := erasure.ExtendAbandonedIndex(ctx, runtime.FS, runtime.GetDataPath(integrity.BranchDirectoryName), source, partyNode.Ledger.Membership(), height)
+	runtime, directory := partyNode.runtime, partyNode.runtime.GetDataPath(integrity.BranchDirectoryName)
+	if height == 0 { // The node starts with an empty ledger and does not know the common height, so current values would count as abandoned.
+		return erasure.RemoveAbandonedIndex(runtime.FS, directory)
+	}
+	err := erasure.ExtendAbandonedIndex(ctx, runtime.FS, directory, source, partyNode.Ledger.Membership(), height)
 	if _, isDiskError := errors.AsType[*fs.PathError](err); err == nil || ctx.Err() != nil || isDiskError && !errors.Is(err, archive.ErrUnavailable) && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -95,6 +95,16 @@ func ExtendAbandonedIndex(ctx context.Context, fileSystem vfs.FS, directory stri
 	return cmp.Or(abandonedFormat.WriteFile(fileSystem, fileSystem.PathJoin(directory, abandonedFileName), encoded), listErr)
 }
 
+// RemoveAbandonedIndex durably deletes the index in directory, if there is one.
+func RemoveAbandonedIndex(fileSystem vfs.FS, directory string) error {
+	if err := fileSystem.Remove(fileSystem.PathJoin(directory, abandonedFileName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return durable.SyncDirectory(fileSystem, directory)
+}
+
 func listAbandonedPayloads(ctx context.Context, store *state.Store, history *proof.MembershipHistory, commonHeight proof.Height) (payloads []*abandonedPayload, _ error) {
 	rules := newRuleIndex()
 	run := derivation{store: store, history: history, snapshot: store.Snapshot().WithContext(ctx), sets: map[uint64][]proof.PartyID{}}
@@ -122,13 +132,14 @@ func listAbandonedPayloads(ctx context.Context, store *state.Store, history *pro
 		if schema := version.schema; listed == nil && version.cell.Position == uint64(stored.Position) {
 			listed = &abandonedPayload{
 				reference: payload.NewCellReference(&version.cell.PayloadReference), commonHeight: commonHeight, rule: version.rule.ID,
-				name: foldName(schema.Database, schema.Name), column: schema.GetColumn(version.rule.Columns[0]).Name, key: slices.Clone(stored.Key),
+				name: rules.getLastName(held.table), column: schema.GetColumn(version.rule.Columns[0]).Name, key: slices.Clone(stored.Key),
 			}
 			payloads, byReference[version.cell.PayloadReference] = append(payloads, listed), listed
 		} else if listed == nil { // Both branches have the payload.
 			return nil
 		}
 		deciding, err := run.findDeciders(&version)
+		deciding = deciding.omitAdmittedParties(history.At(commonHeight+1), history.At(version.start.height))
 		if count := len(listed.deciders); count == 0 || !listed.deciders[count-1].equals(deciding) {
 			listed.deciders = append(listed.deciders, deciding)
 		}
@@ -148,6 +159,20 @@ func listAbandonedPayloads(ctx context.Context, store *state.Store, history *pro
 		}
 	}
 	return payloads, nil
+}
+
+// omitAdmittedParties removes the parties that later has and common lacks, because they cannot request an erasure on the new branch.
+// If none remains, all parties of common decide.
+func (deciding deciders) omitAdmittedParties(common, later *proof.Membership) deciders {
+	deciding.parties = slices.DeleteFunc(slices.Clone(deciding.parties), func(id proof.PartyID) bool {
+		_, isCommon := common.FindParty(id)
+		_, isLater := later.FindParty(id)
+		return isLater && !isCommon
+	})
+	if len(deciding.parties) == 0 {
+		return requireAllParties(common)
+	}
+	return deciding
 }
 
 func (listed *abandonedPayload) appendEncoding(buffer []byte) []byte {
@@ -181,12 +206,19 @@ func readAbandonedPayload(reader *canon.Reader) *abandonedPayload {
 	return listed
 }
 
+// hasRule reports whether a rule of this branch stands for the payload's. Above the common height, the IDs of rules repeat across branches.
+func (listed *abandonedPayload) hasRule(rules *ruleIndex, id table.RuleID) bool {
+	if tenures := rules.listTenures(listed.rule); len(tenures) > 0 && tenures[0].definitions[0].start.height <= listed.commonHeight {
+		return id == listed.rule
+	}
+	return slices.ContainsFunc(rules.findRules(listed.name, listed.column), func(rule Rule) bool { return rule.ID == id })
+}
+
 // addAbandonedEffect adds the abandoned payloads of the request's rule and key to the effect. All their versions ended at the common height.
 func (run *derivation) addAbandonedEffect(index AbandonedIndex, rules *ruleIndex) error {
 	for _, listed := range index.byKey[string(run.request.Key)] {
 		end := instant{height: listed.commonHeight + 1}
-		if run.time.isBefore(end) || listed.rule != run.request.Rule &&
-			!slices.ContainsFunc(rules.findRules(listed.name, listed.column), func(rule Rule) bool { return rule.ID == run.request.Rule }) {
+		if run.time.isBefore(end) || !listed.hasRule(rules, run.request.Rule) {
 			continue
 		}
 		var visited payloadState

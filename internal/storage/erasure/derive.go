@@ -215,10 +215,15 @@ func (run *derivation) findDeciders(version *cellVersion) (deciders, error) {
 		parties, err := run.listSetMembers(version.cell.ReaderSet)
 		return deciders{parties, true}, err
 	}
+	return requireAllParties(membership), nil
+}
+
+func requireAllParties(membership *proof.Membership) deciders {
+	all := deciders{needsAll: true}
 	for _, party := range membership.Parties {
-		parties = append(parties, party.ID)
+		all.parties = append(all.parties, party.ID)
 	}
-	return deciders{parties, true}, nil
+	return all
 }
 
 func (run *derivation) listSetMembers(id uint64) ([]proof.PartyID, error) {

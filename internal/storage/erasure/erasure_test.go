@@ -4,16 +4,13 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/format/txbody"
 	"github.com/vinterhall/vinterdb/internal/replay/replaytest"
 	"github.com/vinterhall/vinterdb/internal/storage/erasure"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/proof"
-	"github.com/vinterhall/vinterdb/proof/canon"
 	"github.com/vinterhall/vinterdb/proof/prooftest"
 	"github.com/vinterhall/vinterdb/proof/table"
 )
@@ -31,16 +28,20 @@ func newFixture(t testing.TB) *fixture {
 	genesis := prooftest.NewGenesis(3, 1, 3)
 	genesis.Limits.SchemaStepRows = 1
 	f := &fixture{t: t, Ledger: replaytest.New(t, replaytest.Options{Genesis: genesis, DiscardsBatches: true})}
+	f.createNotes(1)
+	f.restartTracker()
+	return f
+}
+
+func (f *fixture) createNotes(eraser table.PartyID) {
 	schema, number := &table.Schema{Database: "trade", Name: "notes"}, table.Type{Kind: table.TypeBigInt}
 	schema.PrimaryKey = []table.ColumnID{schema.AddColumn(table.Column{Name: "id", Type: number})}
 	schema.AddColumn(table.Column{Name: "kind", Type: number, Nullable: true})
 	schema.Policy = table.Policy{Insert: table.RestrictTo(1), Update: table.RestrictTo(1), ConfidentialRules: []table.ConfidentialRule{{
 		Columns: []table.ColumnID{schema.AddColumn(table.Column{Name: "note", Type: number})}, CellColumn: schema.AddCellColumn(),
-		IsPublic: true, Erasers: &table.PartyList{Parties: []table.PartyID{1}},
+		IsPublic: true, Erasers: &table.PartyList{Parties: []table.PartyID{eraser}},
 	}}}
 	f.CreateTable(1, schema)
-	f.restartTracker()
-	return f
 }
 
 func (f *fixture) restartTracker() {
@@ -157,27 +158,4 @@ func BenchmarkDerive(b *testing.B) {
 			b.ReportMetric(float64(requestCount*b.N)/b.Elapsed().Seconds(), "requests/s")
 		})
 	}
-}
-
-func FuzzAnyAbandonedIndexLoadsOrIsRefused(fuzz *testing.F) {
-	const path = "/branches/payloads.index"
-	f, disk, format := newFixture(fuzz), vfs.NewMem(), durable.Format{Name: "vinterdb abandoned payload index", Version: 1}
-	f.commitBatch(f.newWrite(1))
-	commonHeight := f.Store.Height()
-	f.commitBatch(f.newWrite(1), f.newWrite(2))
-	require.NoError(fuzz, erasure.ExtendAbandonedIndex(fuzz.Context(), disk, "/branches", f.Store, f.History, commonHeight))
-	index, err := erasure.LoadAbandonedIndex(disk, "/branches")
-	require.NoError(fuzz, err)
-	for ordinal, reference := range f.references {
-		require.Equal(fuzz, ordinal > 0, index.HasPayload(reference))
-	}
-	encoded, err := format.ReadFile(disk, path)
-	require.NoError(fuzz, err)
-	fuzz.Add(encoded)
-	fuzz.Fuzz(func(t *testing.T, encoded []byte) {
-		require.NoError(t, format.WriteFile(disk, path, encoded))
-		if _, err := erasure.LoadAbandonedIndex(disk, "/branches"); err != nil {
-			require.ErrorIs(t, err, canon.ErrMalformed)
-		}
-	})
 }

@@ -157,6 +157,15 @@ func foldName(database, name string) [2]string {
 	return [2]string{table.FoldName(database), table.FoldName(name)}
 }
 
+// getLastName returns the name of the table or of its last successor. It requires the mutex of an index that is shared.
+func (index *ruleIndex) getLastName(id table.ID) [2]string {
+	named := index.tables[id]
+	for named.successor != 0 {
+		named = index.tables[named.successor]
+	}
+	return named.name
+}
+
 // listTenures returns a copy, oldest first.
 func (index *ruleIndex) listTenures(id table.RuleID) []tenure {
 	index.mutex.Lock()
@@ -180,11 +189,7 @@ func (index *ruleIndex) findRules(name [2]string, column string) (rules []Rule) 
 	}
 	for id, tenures := range index.tenures {
 		last := &tenures[len(tenures)-1]
-		named := index.tables[last.table]
-		for named.successor != 0 {
-			named = index.tables[named.successor]
-		}
-		if named.name == name && slices.ContainsFunc(tenures, func(held tenure) bool { return slices.ContainsFunc(held.definitions, hasColumn) }) {
+		if index.getLastName(last.table) == name && slices.ContainsFunc(tenures, func(held tenure) bool { return slices.ContainsFunc(held.definitions, hasColumn) }) {
 			rules = append(rules, Rule{id, last.findDefinition(never).schema})
 		}
 	}

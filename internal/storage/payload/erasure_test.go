@@ -207,6 +207,11 @@ func TestErasureOfAnAbandonedPayloadReachesItsCopiesAndSparesTheLedgers(t *testi
 	require.True(t, hasContent(readObjects(), common[len(common)-1]))
 	node.requireComplete()
 
+	node.options.IsErasable = func(reference payload.Reference) bool { return reference != abandoned[2].Reference }
+	node.rollBack(30)
+	require.False(t, hasContent(node.readFiles("/branches"), abandoned[2]))
+	require.True(t, hasContent(node.readFiles("/branches"), abandoned[4]))
+
 	node.restart(func() { node.options.IsErasable = nil })
 	require.Empty(t, node.listFiles("/branches", ""))
 }

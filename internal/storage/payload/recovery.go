@@ -112,11 +112,6 @@ func (store *Store) recoverFiles() error {
 	if err := store.loadJournal(); err != nil {
 		return err
 	}
-	if store.options.IsErasable == nil {
-		if err := store.visitAbandonedFiles(store.options.FS.Remove); err != nil {
-			return err
-		}
-	}
 	saved, hasProgress, err := store.readProgress()
 	if err != nil {
 		return err
@@ -127,6 +122,9 @@ func (store *Store) recoverFiles() error {
 	}
 	store.finished.Store(&finished)
 	isRolledBack := store.isAbandoned(saved.height, saved.headerHash)
+	if err := store.discardUnerasable(isRolledBack); err != nil {
+		return err
+	}
 	if isRolledBack {
 		if openStarts, err = store.reopenAbandonedSegments(openStarts); err != nil {
 			return err
@@ -162,6 +160,17 @@ func (store *Store) recoverFiles() error {
 		return store.writeProgress(progress{height: height, checkedHeight: min(height, store.CheckedHeight())})
 	}
 	return nil
+}
+
+// discardUnerasable deletes the saved abandoned payloads that no request can reach. Only a rollback can replace a damaged index by one
+// that lacks some of them.
+func (store *Store) discardUnerasable(isRolledBack bool) error {
+	if store.options.IsErasable == nil {
+		return store.visitAbandonedFiles(store.options.FS.Remove)
+	} else if !isRolledBack {
+		return nil
+	}
+	return store.eraseInAbandonedFiles(func(_ *Record, reference Reference) (bool, error) { return !store.options.IsErasable(reference), nil })
 }
 
 // listSegments lists a lost first segment as finished, and also one that has lost its summary, so that the scrub rebuilds them.
