@@ -168,7 +168,7 @@ func measureFlood(b *testing.B, floodName string) {
 	server.Delay.Store(int64(10 * time.Millisecond))
 	network.measureLag(time.Second)
 
-	observer, controlStart := network.startLoad(observerName, 200, 1), time.Now().Add(time.Second)
+	observer, controlStart := network.startObserver(200), time.Now().Add(time.Second)
 	b.ReportMetric(network.measureLag(5*time.Second).Seconds(), "control-lag-s")
 	stopFlood, floodStart := network.startFlood(flooderName, connectionCount, buildStatement), time.Now()
 	time.Sleep(2 * time.Second)
@@ -178,6 +178,19 @@ func measureFlood(b *testing.B, floodName string) {
 	b.ReportMetric(countFailures(commits), "refused")
 	b.ReportMetric(findQuantile(b, selectCommits(commits, controlStart, 4*time.Second), 0.99), "control-p99-ms")
 	reportLatencies(b, "", selectCommits(commits, floodStart.Add(2*time.Second), time.Hour))
+}
+
+// startObserver has a connection for each insert of one second, so that its own pool adds no latency.
+func (network *network) startObserver(rate int) *load {
+	idle := make(chan *sqlclient.Conn, rate)
+	for range rate {
+		idle <- network.Dial(observerName, sqlclient.Options{UseTextProtocol: true})
+	}
+	return network.startCommits(rate, func(context.Context) error {
+		conn := <-idle
+		defer func() { idle <- conn }()
+		return executeStatements(conn, network.formatInsert("notes", "(%[1]d, 'x')", 1))
+	})
 }
 
 func (network *network) restartWithThreads(threadCount int, names ...string) {
