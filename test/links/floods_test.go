@@ -2,6 +2,7 @@ package links_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -25,6 +26,8 @@ const (
 	flooderName, observerName = "party1-replica1", "party2-replica1"
 	limitMiB                  = 64
 )
+
+var slowThreadCount = flag.Int("slow-threads", 1, "threads of each other party's nodes in BenchmarkFlood; the flooding node has four times as many")
 
 // startFlood sends statements back to back on each of connectionCount connections. It retries a refusal after 10 ms. stop returns the successes per second.
 func (network *network) startFlood(name string, connectionCount int, buildStatement func() string) (stop func() float64) {
@@ -145,7 +148,7 @@ var floods = map[string]func(*network) (connectionCount int, buildStatement func
 	},
 }
 
-// BenchmarkFlood lets party1 flood for 10 s, while party2 commits 200 inserts per second. The other two parties' nodes have one thread each, so
+// BenchmarkFlood lets party1 flood for 10 s, while party2 commits 200 inserts per second. The other two parties' nodes have few threads, so
 // party1's node can outrun them. Cold rows are in an archive with 10 ms of latency. The control is the 4 s before the flood, and the later figures start 2 s into it.
 func BenchmarkFlood(b *testing.B) {
 	for _, name := range []string{"small", "expensive", "cold", "reports", "load"} {
@@ -163,8 +166,8 @@ func measureFlood(b *testing.B, floodName string) {
 	}
 	network := startNetwork(b, options)
 	connectionCount, buildStatement := floods[floodName](network)
-	network.restartWithThreads(1, "party2-replica1", "party2-verifier", "party3-replica1", "party3-verifier")
-	network.restartWithThreads(4, flooderName)
+	network.restartWithThreads(*slowThreadCount, "party2-replica1", "party2-verifier", "party3-replica1", "party3-verifier")
+	network.restartWithThreads(*slowThreadCount*4, flooderName)
 	server.Delay.Store(int64(10 * time.Millisecond))
 	network.measureLag(time.Second)
 
