@@ -285,6 +285,7 @@ func TestViewWithoutResolvedNamesRefusesWhatItsReleasesEvaluatedDifferently(t *t
 		"SELECT sku FROM products, stock WHERE COALESCE(sku, '') = %s",
 	} {
 		fixture.storeView("earlier", fmt.Sprintf(query, "code"), "")
+		sqltest.ExecuteAll(t, fixture.db, "SHOW FIELDS FROM earlier", "SHOW CREATE VIEW earlier") // A dump runs both.
 		assertStatementError(t, fixture.db, "SELECT * FROM earlier", "Define the view again with COLLATE")
 		fixture.storeView("earlier", fmt.Sprintf(query, "code COLLATE utf8mb4_general_ci"), "")
 		sqltest.ExecuteAll(t, fixture.db, "SELECT * FROM earlier")

@@ -16,6 +16,6 @@
 
   The 12 are the `USING` joins above, in which f674e1a missed identical text. The run also found differences that no review had listed: `LOCATE`, `GREATEST`, `LIKE` with a subquery, `COALESCE` or `IF` as the first operand, and grouping or sorting by a mixed value.
   The refusal was rejected at first, because it changes the behavior of the previous release.
-- **Cost:** The rule goes by operation, so 948 of those queries lose a result that was right for their rows. A dump of such a view needs `COLLATE`, aliases or a `CAST` to load and run. A reader's own query of the view follows this release's rules.
+- **Cost:** The rule goes by operation, so 948 of those queries lose a result that was right for their rows. A dump of such a view needs `COLLATE`, aliases or a `CAST` to load and run. `SHOW FIELDS` still describes it, because an error there ends the dump of its whole database. A reader's own query of the view follows this release's rules.
   `(LOWER(a), id) = (SELECT c, id ...)` of one collation uses it, as MySQL does, where f674e1a compared bytes.
 - **Test:** `TestViewOfAnEarlierReleaseKeepsItsRelaxedRules` in `internal/sql/view_definition_test.go`. The original reproduction returns the rows of all four views. `TestViewOfAnEarlierReleaseAggregatesAndJoinsTwoCollations` covers aggregates and `USING`. `TestViewWithoutResolvedNamesRefusesWhatItsReleasesEvaluatedDifferently` covers the refusals.

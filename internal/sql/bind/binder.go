@@ -65,6 +65,8 @@ type Options struct {
 	ConvertColumnType func(definition *ast.ColumnType, defaultCollation table.Collation) (table.Type, error)
 	// DefaultLimit is nil, or the row count for a query of BindQuery that has no LIMIT.
 	DefaultLimit *scalar.Expr
+	// OnlyDescribes says that the query never runs. It then accepts a view whose result differs between releases, which a dump must describe.
+	OnlyDescribes bool
 }
 
 // Binder binds one statement. It is unusable after an error.

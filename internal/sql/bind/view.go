@@ -91,7 +91,7 @@ func (binder *Binder) hideAddedColumns(bound relation, snapshot *state.Snapshot,
 func (binder *Binder) markViewColumn(column *scalar.Expr) *scalar.Expr {
 	if isAccepted := binder.unresolvedView != nil; column.Type.AcceptsMixedCollations != isAccepted && column.Type.Collation != 0 {
 		columnType := column.Type
-		columnType.AcceptsMixedCollations = isAccepted
+		columnType.AcceptsMixedCollations, columnType.IsOnlyDescribed = isAccepted, isAccepted && binder.options.OnlyDescribes
 		return column.WithColumnType(columnType)
 	}
 	return column
@@ -160,7 +160,7 @@ func (from *fromBinder) bindView(view *catalog.View, asOf *scalar.Expr, alias st
 	}
 	leaveView, specification := binder.enterStoredView(view), GetViewSpecification(statement)
 	bound, err := binder.bindTableQuery(inner, specification.ViewExpr, specification.Columns)
-	if err == nil && binder.unresolvedView != nil {
+	if err == nil && binder.unresolvedView != nil && !binder.options.OnlyDescribes {
 		err = checkViewCollations(bound.node)
 	}
 	leaveView()

@@ -149,7 +149,7 @@ func (execution *execution) resolveViewNames(tree ast.SelectStatement, viewDatab
 func (execution *execution) checkView(view *catalog.View) error {
 	planner := execution.newPlanner(view.Database)
 	planner.createdView = view
-	query, err := planner.bindAllColumns(view.Name)
+	query, err := planner.bindAllColumns(view.Name, false)
 	if err != nil {
 		return err
 	}

@@ -104,9 +104,11 @@ func (planner *planner) FindTableFunction(database, name string, arguments []*sc
 	return ledgerdb.NewTableFunction(planner.execution.scalar.Cancel, planner.execution, name, tableName)
 }
 
-func (planner *planner) bindAllColumns(name string) (*plan.Query, error) {
+func (planner *planner) bindAllColumns(name string, onlyDescribes bool) (*plan.Query, error) {
+	options := planner.newBindOptions(nil)
+	options.OnlyDescribes = onlyDescribes
 	source := &ast.AliasedTableExpr{Expr: ast.TableName{Name: ast.NewTableIdent(name)}}
-	return planner.newBinder(nil).BindQuery(&ast.Select{SelectExprs: ast.SelectExprs{&ast.StarExpr{}}, From: ast.TableExprs{source}})
+	return bind.New(planner.execution.scalar.Cancel, options).BindQuery(&ast.Select{SelectExprs: ast.SelectExprs{&ast.StarExpr{}}, From: ast.TableExprs{source}})
 }
 
 // The following methods implement ledgerdb.Session and introspect.Session.
@@ -138,7 +140,7 @@ func (execution *execution) ReadCatalog() (*state.Snapshot, error) {
 
 func (execution *execution) DescribeView(database, name string) (columns []table.Column, _ error) {
 	defer func(usedBytes int64) { execution.usedBytes = usedBytes }(execution.usedBytes) // The plan is discarded.
-	query, err := execution.newPlanner(database).bindAllColumns(name)
+	query, err := execution.newPlanner(database).bindAllColumns(name, true)
 	if err != nil {
 		return nil, err
 	}

@@ -114,6 +114,7 @@ func (binder *Binder) BindAggregate(source ast.Expr) (*Aggregate, error) {
 func (aggregate *Aggregate) setType(resultType Type) {
 	column := findFirstTextColumn(aggregate.Args)
 	resultType.AcceptsMixedCollations = resultType.Collation != 0 && column != nil && column.AcceptsMixedCollations
+	resultType.IsOnlyDescribed = resultType.AcceptsMixedCollations && column.IsOnlyDescribed
 	aggregate.Type = resultType
 }
 

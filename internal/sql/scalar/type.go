@@ -22,6 +22,8 @@ type Type struct {
 	// AcceptsMixedCollations marks a column in a view of an earlier release. A comparison with it in which no
 	// collation takes precedence uses that of the first operand, as that release did.
 	AcceptsMixedCollations bool
+	// IsOnlyDescribed marks such a column in a query that never runs, so that no comparison with it is refused.
+	IsOnlyDescribed bool
 	// isBoolean marks a truth value, which is true or false in JSON.
 	isBoolean bool
 	// isHexadecimal marks a literal such as 0x10, a binary string that is an integer in a numeric context.

@@ -36,7 +36,7 @@ func (node *Expr) SearchesMixedCollations() bool {
 // chooseViewCollation returns the collation with which release 0.2.0 compared operands, of which findFirstTextColumn
 // returned column. Release 0.3.0 refused such a comparison.
 func chooseViewCollation(operands []*Expr, column *Type) (table.Collation, error) {
-	if !keepsColumnCollation(operands[slices.IndexFunc(operands, hasColumnCollation)]) {
+	if !column.IsOnlyDescribed && !keepsColumnCollation(operands[slices.IndexFunc(operands, hasColumnCollation)]) {
 		return 0, NewMixedViewError()
 	} else if slices.ContainsFunc(operands, isRowSubquery) {
 		return table.CollationBinary, nil
