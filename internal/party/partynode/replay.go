@@ -16,8 +16,8 @@ import (
 const (
 	repairPollInterval   = 200 * time.Millisecond
 	minSlowBatchDuration = 250 * time.Millisecond
-	// The batches that wait for replay take about three times their encoding. With the largest default cache, this share holds 7 s of 50,000 tx/s.
-	cacheBytesPerUnreadByte = 32
+	// The batches that wait for replay take about three times their encoding. With the largest default cache, this share holds 4 s of 50,000 tx/s.
+	cacheBytesPerUnreadByte = 64
 )
 
 // replayLedger applies every batch above the state's height.
