@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	deniedNumber = 1142
+	deniedNumber, unreadableNumber = 1142, 1143
 	// The documents take more than the lowest limit in the ledger and the state together.
 	documentCount, documentBytes, documentsPerInsert = 48_000, 1100, 200
 )

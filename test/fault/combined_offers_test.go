@@ -86,8 +86,15 @@ func (a *attempt) commitOfferStatement(statement *history.OfferStatement) error 
 	return err
 }
 
+// readRandomOffer repeats the read once if an erasure has taken effect between IS_READABLE and the decryption.
 func (a *attempt) readRandomOffer() error {
-	return a.readOffer(a.drawOffer(DrawElement(a.random, a.Network.ListParties()), a.random.IntN(2) == 0).ID)
+	id := a.drawOffer(DrawElement(a.random, a.Network.ListParties()), a.random.IntN(2) == 0).ID
+	err := a.readOffer(id)
+	if sqlclient.GetErrorNumber(err) == unreadableNumber && strings.Contains(err.Error(), "it was erased") {
+		a.Statistics.AddCount("reads that an erasure overtook", 1)
+		return a.readOffer(id)
+	}
+	return err
 }
 
 func (a *attempt) readOffer(id int64) (err error) {
@@ -245,7 +252,6 @@ func (run *combinedRun) searchOwner(set *needleSet, owner string, locations map[
 
 // requireUnreadableOffers checks that a party which omits IS_READABLE gets an error, and no value.
 func (run *combinedRun) requireUnreadableOffers() {
-	const unreadableNumber = 1143
 	for _, replica := range run.Network.listReadingNodes() {
 		_, err := run.Network.Dial(replica.Name).QueryText("SELECT MAX(terms) FROM offers WHERE seller <> CURRENT_PARTY() AND NOT buyer <=> CURRENT_PARTY()")
 		require.EqualValues(run.t, unreadableNumber, sqlclient.GetErrorNumber(err), "%s: %v", replica.Name, err)
