@@ -13,9 +13,10 @@ import (
 )
 
 func TestActivationIsRefusedWhileAJobConvertsByText(t *testing.T) {
-	network := startReleasedNetwork(t, filepath.Join(buildRelease(t, version1Commit), "vinterdb"), 1, 1)
+	oldBinary := filepath.Join(buildRelease(t, version1Commit), "vinterdb")
+	network := startReleasedNetwork(t, oldBinary, 1, 1)
 	// At one row per step, and at least 2 ms between steps, the job outlasts the test.
-	clustertest.RunSuccessfully(t, "vinterdb", network.ApproveProposal("party1-replica1", "set-limits", "schema_step_rows=1")...)
+	runProgram(t, oldBinary, network.ApproveProposal("party1-replica1", "set-limits", "schema_step_rows=1")...)
 	db := network.OpenDB("party1-replica1")
 	_, err := db.Exec("CREATE TABLE sheets (thickness FLOAT PRIMARY KEY)")
 	require.NoError(t, err)

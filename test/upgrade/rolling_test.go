@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -29,15 +30,28 @@ const (
 	previousCommit = "2eb96b3"
 )
 
+// releaseBuilds maps a commit to the func() error that builds it. A second build would replace executables that a parallel test is starting.
+var releaseBuilds sync.Map
+
 // buildRelease builds a release from the repository's history, and returns the directory of its executables.
 func buildRelease(t *testing.T, commit string) string {
 	root := clustertest.FindModuleRoot(t)
+	clustertest.RequireDependency(t, "the Git history up to "+commit, exec.Command("git", "-C", root, "cat-file", "-e", commit).Run())
 	sourceDirectory, outputDirectory := t.TempDir(), filepath.Join(root, "bin", "test", commit)
 	archivePath := filepath.Join(sourceDirectory, "source.tar")
-	err := exec.Command("git", "-C", root, "archive", "--output", archivePath, commit).Run()
-	clustertest.RequireDependency(t, "the Git history up to "+commit, err)
-	runProgram(t, "tar", "-C", sourceDirectory, "-xf", archivePath)
-	runProgram(t, "go", "build", "-C", sourceDirectory, "-trimpath", "-tags", "gms_pure_go", "-o", outputDirectory+"/", "./cmd/...")
+	build, _ := releaseBuilds.LoadOrStore(commit, sync.OnceValue(func() error {
+		for _, command := range [][]string{
+			{"git", "-C", root, "archive", "--output", archivePath, commit},
+			{"tar", "-C", sourceDirectory, "-xf", archivePath},
+			{"go", "build", "-C", sourceDirectory, "-trimpath", "-tags", "gms_pure_go", "-o", outputDirectory + "/", "./cmd/..."},
+		} {
+			if output, err := exec.Command(command[0], command[1:]...).CombinedOutput(); err != nil {
+				return fmt.Errorf("%v: %w: %s", command, err, output)
+			}
+		}
+		return nil
+	}))
+	require.NoError(t, build.(func() error)())
 	return outputDirectory
 }
 
