@@ -27,7 +27,22 @@ A verifier also decodes, commits, hashes every byte four times, compresses it tw
 
 After these the cluster loaded about 200,000 rows per second, so **the target is missed**. A trace of its verifier shows no wait for the store, and the pipeline's workers running for 6.6 s to get 3.9 s of CPU time.
 With that steal time the execute stage, at 2.6 µs of CPU time per row, is busy about 87% of the time, while the process uses 3.2 cores. We have no run with 8 undisturbed cores per node.
-The next step would be to check a bulk insert's keys against each other before the serial stage. That would need a second implementation of the checks and their metering.
+
+## Prestaged inserts
+
+We had expected that checking a bulk insert's keys before the serial stage needs a second implementation of the checks and their metering. It does not: preparation runs the executor's own code,
+and the serial stage [confirms its reads](../docs/internals/replay.md#prestaged-inserts). The key checks had been 43% of that stage on the cluster, and the other checks 19%.
+
+| Alternating runs on six busy cores | Thousand rows per second before | After | Serial stage, µs per row before | After | CPU µs before | After |
+|---|---|---|---|---|---|---|
+| `replaybench --constraints --rows 4000000 --transactions 0` | 646; 540 | 898; 816 | 1.46; 1.77 | 0.74; 0.83 | 6.0; 5.5 | 5.5; 6.0 |
+| The same with `--key-index --cache-mib 4096`, and the changes for [lagging nodes](lagging-nodes.md) | 403; 365; 413 | 506; 479; 520 | 2.35; 2.62; 2.31 | 1.19; 1.30; 1.25 | 9.4; 9.4; 8.5 | 8.4; 8.9; 8.7 |
+| `bench --load-only` with those changes, `--max-local-mib 600`, and all processes on those cores | 139 | 169 | | | Verifier 13.5 | 12.4 |
+
+All digests were equal. In the last run the serial stage was 4% of a verifier's CPU time, and compression 31%. **The cluster's load was not repeated.** Its verifier needed 18.6 µs per row in all, so its 8 cores
+would still stay below 430,000 rows per second.
+
+A transaction whose parents are in a batch that is not yet committed is staged twice. `bench --production` has subqueries and confidential columns, so most of its load is not prestaged.
 
 ## Compression
 

@@ -69,11 +69,24 @@ At 30,000 tx/s, the generators on the four better VMs had a p99 of 42 to 85 ms i
 | About 505 million, under load, 11 base runs | 3.3 to 3.5 KB, in 201 to 651 ms | 19.6 to 24.9 KB, in 355 to 440 ms |
 | The same while one of the two verifiers was joining, so without a new quorum statement | 3.2 KB, in 5.5 to 5.9 s | 25.0 KB, in 5.2 to 5.5 s |
 
+## Where a verifier's CPU time went
+
+One profile of 10 s under load had these costs, which a small state without an archive lacks or has less of. Only the third has changed since, and the ratio was not measured again.
+
+| Share | Cost | Finding |
+|--:|---|---|
+| 14% | Sealing the ledger | The dense level takes 1.8 times as long, and saves 4% of the archive forever. Kept |
+| 11% | The scrub of version objects, with its requests | It is a share of a core that grows with the rows, so that a pass takes a week. It already yields to a lagging replay |
+| 7% | Faulting in the heap | A verifier's heap [now grows less](lagging-nodes.md#each-change), and reaches its limit only above about 9 GiB of live data, instead of 4 |
+| 5.5% | Filters of base runs, before the covering filter existed | We estimate that this and the build cost 35 s of CPU time per start, so the filter is still not stored. Sorting a million hashes before adding them to 686 MiB took 25 ns each instead of 21 |
+
+A third of a replica node's witness building searched each base run's filter for an absent key. The covering filter cannot replace that, because a witness must cover the false positives of nodes that lack one.
+
 ## What stands in the way
 
 | Obstacle | Next idea |
 |---|---|
-| The load's serial stage, 2.6 µs per row before steal time | Start a load of two and a half hours, with one party |
-| A verifier's CPU time, 2.2 times that of a small state | Persist the covering filter. Measure the collector at the heap's limit |
+| The load's serial stage, 2.6 µs per row before steal time | It has [since halved](bulk-load.md#prestaged-inserts). Repeat the load |
+| A verifier's CPU time, 2.2 times that of a small state | None that would reach 1.25: compression alone is a fifth |
 | Schema jobs beside an overloaded party | Pace their steps by the nodes' queue delay |
 | An absence proof under load, already at its limit | Fewer runs in the key index's recent part |
