@@ -86,7 +86,8 @@ func Open(ctx context.Context, runtime *node.Runtime, source *ledger.Store) (*Ke
 	if err != nil {
 		return nil, err
 	} else if !abandoned.IsEmpty() {
-		options.IsErasable = abandoned.HasPayload
+		// A replica node's disk is replaceable, so it must not take the party's only copy.
+		options.IsErasable, options.KeepsAbandonedObjects = abandoned.HasPayload, runtime.Self.Role == proof.RoleReplica
 	}
 	store, err := payload.Open(options)
 	if err != nil {

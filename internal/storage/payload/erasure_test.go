@@ -216,6 +216,21 @@ func TestErasureOfAnAbandonedPayloadReachesItsCopiesAndSparesTheLedgers(t *testi
 	require.Empty(t, node.listFiles("/branches", ""))
 }
 
+func TestVerifierSavesArchivedAbandonedPayloadsAfterItsReplicaHasRolledBack(t *testing.T) {
+	replica, verifier, readObjects := newSiblings(t)
+	abandoned := listCommitted(replica.batches[20:]...)[0]
+	replica.options.KeepsAbandonedObjects = true
+	for _, node := range []*testNode{replica, verifier} {
+		require.NoError(t, node.MoveToArchive(t.Context(), 0, 0, nil))
+	}
+	for _, node := range []*testNode{replica, verifier} {
+		require.True(t, hasContent(readObjects(), abandoned))
+		node.rollBack(20)
+		require.True(t, hasContent(node.readFiles("/branches"), abandoned))
+	}
+	require.False(t, hasContent(readObjects(), abandoned))
+}
+
 func TestLaggingSiblingNeitherUploadsAnErasedPayloadNorBelievesATombstone(t *testing.T) {
 	current, lagging, readObjects := newSiblings(t)
 	erased := listCommitted(current.batches...)[0]

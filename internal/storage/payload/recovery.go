@@ -208,7 +208,7 @@ func (store *Store) reopenAbandonedSegments(openStarts []segmentStart) ([]segmen
 			if file, err = reader.readFile(context.Background()); err != nil {
 				file = nil
 			}
-			if isAbandoned && store.options.Archive != nil {
+			if isAbandoned && store.options.Archive != nil && !store.options.KeepsAbandonedObjects {
 				object = newObjectReader(store.options.Archive, reader.summary, segment.segmentStart)
 			}
 			file = file[:min(int64(len(file)), reader.recordBytes)]

@@ -56,6 +56,8 @@ type Options struct {
 	// IsErasable reports whether a request can reach an abandoned payload. The others are not saved. If it is nil, none is saved, and
 	// Open removes those that were.
 	IsErasable func(Reference) bool
+	// KeepsAbandonedObjects leaves the objects of abandoned batches in the archive, for a sibling that has yet to save them. It needs IsErasable.
+	KeepsAbandonedObjects bool
 }
 
 // Store has a slot for each payload that the batches up to its Height declare. It is safe for concurrent use.
