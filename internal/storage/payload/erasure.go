@@ -93,10 +93,13 @@ func (store *Store) writeTombstones(ctx context.Context, references []Reference,
 	for _, group := range groups {
 		failures = append(failures, store.eraseInObject(ctx, group))
 	}
-	return errors.Join(append(failures, store.eraseInOtherObjects(ctx, references, maxListingAge, func(_ *Record, reference Reference) (bool, error) {
-		_, isErased := store.FindErasure(reference)
-		return isErased, nil
-	}))...)
+	return errors.Join(append(failures, store.eraseInOtherObjects(ctx, references, maxListingAge, store.isSlotErased))...)
+}
+
+// isSlotErased is the slotSelector of all recorded erasures.
+func (store *Store) isSlotErased(_ *Record, reference Reference) (bool, error) {
+	_, isErased := store.FindErasure(reference)
+	return isErased, nil
 }
 
 // slotRange is the offsets of a slot in its segment.
@@ -207,5 +210,7 @@ func (store *Store) eraseInObject(ctx context.Context, references []Reference) e
 	for _, slot := range slots {
 		copy(file[slot.start:], slot.newTombstone())
 	}
+	// A lagging sibling may have put back an earlier payload, and this write can overwrite its repair. The scrub handles damaged records.
+	_, _ = eraseInCopy(file, reader.recordBytes, store.isSlotErased)
 	return object.putFile(ctx, file)
 }

@@ -129,6 +129,27 @@ func TestErasureReachesTheObjectOfAnAbsentSibling(t *testing.T) {
 	require.Equal(t, committed[1].Content, content)
 }
 
+// A sibling that repairs the effect of a race can be overwritten by this node, and has then finished with that request.
+func TestRewriteOfAnObjectKeepsNoPayloadThatARaceHasPutBack(t *testing.T) {
+	node, bucket := newTestNode(t, 1, false), vfs.NewMem()
+	readObjects := useArchiveOn(t, bucket, node)
+	node.commitBatches(50)
+	node.settle()
+	require.NoError(t, node.MoveToArchive(t.Context(), 0, 0, nil))
+	names, err := bucket.List("/bucket")
+	require.NoError(t, err)
+	path, committed := "/bucket/"+slices.Min(names), listCommitted(node.batches...)
+	original, err := durable.ReadFile(bucket, path)
+	require.NoError(t, err)
+	require.True(t, hasContent(original, committed[0]) && hasContent(original, committed[1]))
+
+	node.erasePayloads(committed[0])
+	require.NoError(t, durable.WriteFile(bucket, path, original))
+	node.erasePayloads(committed[1])
+	require.False(t, hasContent(readObjects(), committed[0]))
+	require.True(t, hasContent(readObjects(), committed[2]))
+}
+
 func TestErasureReachesObjectsThatEndAtOtherHeights(t *testing.T) {
 	for _, segmentBytes := range [][2]int64{{1 << 10, 4 << 10}, {4 << 10, 1 << 10}, {2 << 10, 1 << 20}} {
 		replaced, successor := newTestNode(t, 1, false), newTestNode(t, 2, false)
