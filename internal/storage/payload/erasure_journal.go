@@ -2,6 +2,7 @@ package payload
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -89,23 +90,43 @@ type erasureJournal struct {
 	heights map[erasedKey]proof.Height
 	cursor  ErasureCursor
 	// undeleted may still have their contents in a file or an object.
-	undeleted  []Erasure
-	hasHeights atomic.Bool
+	undeleted []Erasure
+	// filter is nil while heights is empty.
+	filter atomic.Pointer[erasureFilter]
+}
+
+// erasureFilter has a bit set for each key of erasureJournal.heights, so that the workers of a scan rarely contend for the mutex.
+type erasureFilter [1 << 14]atomic.Uint64
+
+func (filter *erasureFilter) findBit(reference *Reference) (word *atomic.Uint64, mask uint64) {
+	number := binary.LittleEndian.Uint32(reference.Hash[:]) // erasedKey includes these bytes.
+	return &filter[number/64%uint32(len(filter))], 1 << (number % 64)
+}
+
+// mayContain accepts a nil filter.
+func (filter *erasureFilter) mayContain(reference *Reference) bool {
+	if filter == nil {
+		return false
+	}
+	word, mask := filter.findBit(reference)
+	return word.Load()&mask != 0
 }
 
 func (journal *erasureJournal) addRecord(record *journalRecord) {
 	journal.mutex.Lock()
 	defer journal.mutex.Unlock()
-	if journal.heights == nil {
+	if journal.heights == nil && len(record.erasures) > 0 {
 		journal.heights = map[erasedKey]proof.Height{}
+		journal.filter.Store(new(erasureFilter))
 	}
 	for index := range record.erasures {
+		word, mask := journal.filter.Load().findBit(&record.erasures[index].Reference)
+		word.Or(mask)
 		journal.heights[record.erasures[index].getErasedKey()] = record.erasures[index].Height
 	}
 	if journal.cursor, journal.undeleted = record.cursor, append(journal.undeleted, record.erasures...); record.isDeleted {
 		journal.undeleted = nil
 	}
-	journal.hasHeights.Store(len(journal.heights) > 0)
 }
 
 // loadJournal keeps the records up to the first damaged one. The node derives the others again, from the cursor on.
@@ -185,7 +206,7 @@ func (store *Store) GetErasureCursor() ErasureCursor {
 
 // FindErasure returns the height that RecordErasures has recorded for a payload.
 func (store *Store) FindErasure(reference Reference) (height proof.Height, isErased bool) {
-	if !store.journal.hasHeights.Load() {
+	if !store.journal.filter.Load().mayContain(&reference) {
 		return 0, false
 	}
 	store.journal.mutex.RLock()
@@ -210,7 +231,7 @@ func (store *Store) ListUndeleted() []Erasure {
 
 // maskErased replaces the erased ones among payloads by tombstones.
 func (store *Store) maskErased(payloads []Payload) {
-	for index := 0; index < len(payloads) && store.journal.hasHeights.Load(); index++ {
+	for index := 0; index < len(payloads) && store.journal.filter.Load() != nil; index++ {
 		if _, isErased := store.FindErasure(payloads[index].Reference); isErased {
 			payloads[index].State, payloads[index].Content = StateErased, nil
 		}

@@ -24,31 +24,40 @@ const (
 func appendIndex(buffer []byte, slots []slotEntry) (_ []byte, lastIDs []payloadID) {
 	for len(slots) > 0 {
 		count, start := min(len(slots), pageEntryCount), len(buffer)
-		for _, slot := range slots[:count] {
-			buffer = binary.BigEndian.AppendUint64(buffer, uint64(slot.Position))
-			buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, slot.Index), slot.offset)
-		}
+		buffer = appendEntries(buffer, slots[:count])
 		buffer, lastIDs, slots = durable.AppendChecksum(buffer, start), append(lastIDs, slots[count-1].getID()), slots[count:]
 	}
 	return buffer, lastIDs
 }
 
+// indexEntries are consecutive entries in their stored form.
+type indexEntries []byte
+
+func appendEntries(buffer indexEntries, slots []slotEntry) indexEntries {
+	for index := range slots {
+		slot := &slots[index]
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(slot.Position))
+		buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, slot.Index), slot.offset)
+	}
+	return buffer
+}
+
+func (entries indexEntries) getFirstID() payloadID {
+	return payloadID{proof.Position(binary.BigEndian.Uint64(entries)), binary.BigEndian.Uint32(entries[8:])}
+}
+
+func (entries indexEntries) getFirstOffset() uint32 { return binary.BigEndian.Uint32(entries[12:]) }
+
 type indexPage struct {
 	summary *summary
 	number  int
-	entries []byte
-}
-
-func (page *indexPage) getID(index int) payloadID {
-	entry := page.entries[index*entryBytes:]
-	return payloadID{proof.Position(binary.BigEndian.Uint64(entry)), binary.BigEndian.Uint32(entry[8:])}
+	entries indexEntries
 }
 
 // pageCache is direct-mapped and lock-free. The zero value is empty.
 type pageCache [cachedPageCount]atomic.Pointer[indexPage]
 
 func (store *Store) readPage(reader segmentReader, number int) (*indexPage, error) {
-
 	slot := &store.pages[(reader.firstPageSlot+number)%cachedPageCount]
 	if page := slot.Load(); page != nil && page.summary == reader.summary && page.number == number {
 		return page, nil
@@ -69,14 +78,23 @@ func (store *Store) readPage(reader segmentReader, number int) (*indexPage, erro
 
 // seekIndex returns the first slot at or after id, or a zero identity if there is none.
 func (store *Store) seekIndex(reader segmentReader, id payloadID) (_ payloadID, offset uint32, _ error) {
+	entries, err := store.seekEntries(reader, id)
+	if len(entries) == 0 {
+		return payloadID{}, 0, err
+	}
+	return entries.getFirstID(), entries.getFirstOffset(), nil
+}
+
+// seekEntries returns the entries from the first slot at or after id to the end of its page. The result is immutable.
+func (store *Store) seekEntries(reader segmentReader, id payloadID) (indexEntries, error) {
 	number := sort.Search(len(reader.lastIDs), func(number int) bool { return reader.lastIDs[number].compare(id) >= 0 })
 	if number == len(reader.lastIDs) {
-		return payloadID{}, 0, nil
+		return nil, nil
 	}
 	page, err := store.readPage(reader, number)
 	if err != nil {
-		return payloadID{}, 0, err
+		return nil, err
 	}
-	index := sort.Search(len(page.entries)/entryBytes-1, func(index int) bool { return page.getID(index).compare(id) >= 0 })
-	return page.getID(index), binary.BigEndian.Uint32(page.entries[index*entryBytes+12:]), nil
+	index := sort.Search(len(page.entries)/entryBytes-1, func(index int) bool { return page.entries[index*entryBytes:].getFirstID().compare(id) >= 0 })
+	return page.entries[index*entryBytes:], nil
 }

@@ -20,6 +20,8 @@ func (store *Store) Read(reference Reference, buffer []byte) ([]byte, State) {
 func (store *Store) readThrough(window *readWindow, reference *Reference, buffer []byte) ([]byte, State) {
 	if _, isErased := store.FindErasure(*reference); isErased {
 		return buffer, StateErased
+	} else if content, found := window.findNextContent(store.finished.Load(), reference); found {
+		return append(buffer, content...), StatePresent
 	}
 	store.indexMutex.RLock()
 	segment := store.findOpenSegment(reference.Position)
@@ -37,7 +39,14 @@ func (store *Store) readThrough(window *readWindow, reference *Reference, buffer
 		return buffer, state
 	}
 	defer segment.file.release()
-	return readSlot(window, segment.file.File, offset, reference, buffer)
+	buffer, state = readSlot(window, segment.file.File, offset, reference, buffer)
+	if window.containsOffset(offset) {
+		store.indexMutex.RLock()
+		index, _ := segment.findSlot(reference.getID())
+		window.copyEntries(segment.slots[index:])
+		store.indexMutex.RUnlock()
+	}
+	return buffer, state
 }
 
 // ReadPayloads returns the result of Read for each reference.
@@ -89,14 +98,18 @@ func (store *Store) readFinishedSlot(window *readWindow, segment *finishedSegmen
 		return buffer, StateDamaged
 	}
 	defer reader.release()
-	id, offset, err := store.seekIndex(reader, reference.getID())
+	entries, err := store.seekEntries(reader, reference.getID())
 	switch {
 	case err != nil:
 		return buffer, StateDamaged
-	case id != reference.getID() || int64(offset)+int64(reference.Length) >= reader.recordBytes:
+	case len(entries) == 0 || entries.getFirstID() != reference.getID() || int64(entries.getFirstOffset())+int64(reference.Length) >= reader.recordBytes:
 		return buffer, StateMissing
 	}
-	return readSlot(window, reader.content, offset, reference, buffer)
+	buffer, state := readSlot(window, reader.content, entries.getFirstOffset(), reference, buffer)
+	if window.containsOffset(entries.getFirstOffset()) {
+		window.entries = entries
+	}
+	return buffer, state
 }
 
 func readSlot(window *readWindow, segment io.ReaderAt, offset uint32, reference *Reference, buffer []byte) ([]byte, State) {
