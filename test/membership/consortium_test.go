@@ -80,7 +80,11 @@ func foundWithSettings(t *testing.T, parties, logNodes []string, configureNode f
 	for _, name := range names { // A replica node commits its party's reader key in the background.
 		c.waitForStatus(name, func(status httpapi.Status) bool { return !status.LacksReaderKey })
 	}
-	c.execute(names[0], "CREATE TABLE events (id BIGINT PRIMARY KEY, note LONGTEXT)")
+	receipt, err := proof.ParseDocument[proof.Receipt]([]byte(c.readFile(c.execute(names[0], "CREATE TABLE events (id BIGINT PRIMARY KEY, note LONGTEXT)"))))
+	require.NoError(t, err)
+	for _, name := range names {
+		c.waitForStatus(name, func(status httpapi.Status) bool { return status.Height >= receipt.Height })
+	}
 	return c
 }
 
