@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -92,6 +93,25 @@ func BenchmarkScan(b *testing.B) {
 		"ERASE HISTORY (price) FROM scans.offers WHERE id = -1", fmt.Sprintf("BATCH LIMIT 5000 UPDATE scans.offers SET status = 1 WHERE id < %d", maxScanRowID/10))
 	awaitWrites()
 	measureOffers("after_updates_and_erasure", 0)
+
+	measureCommit := func(b *testing.B) {
+		for b.Loop() {
+			sqltest.ExecuteAll(b, connections[0], "UPDATE scans.counters SET total = total + 1 WHERE id = 1")
+		}
+	}
+	sqltest.ExecuteAll(b, connections[0], "CREATE TABLE scans.counters (id INT PRIMARY KEY, total INT)", "INSERT INTO scans.counters VALUES (1, 0)")
+	b.Run("commit", measureCommit)
+	var scanner errgroup.Group
+	var isDone atomic.Bool
+	scanner.Go(func() (err error) {
+		for err == nil && !isDone.Load() {
+			_, err = connections[0].Exec("SELECT SUM(price) FROM scans.prices")
+		}
+		return err
+	})
+	b.Run("commit_during_scans", measureCommit)
+	isDone.Store(true)
+	require.NoError(b, scanner.Wait())
 }
 
 const maxScanRowID = int64(1) << 62
