@@ -23,6 +23,22 @@ In the simulation, where it varies only from batch to batch, they stay within 55
 The price is that bulk work now runs at the speed of the slower third. An import of 800,000 rows in a network of two parties, where three of the four party nodes share one core,
 took 10.2 and 8.1 s instead of 5.6 and 3.9. It did not fail.
 
+### With `BenchmarkFlood`
+
+Three runs on an idle VM, at a round trip of 30 ms. The other two parties' nodes have one thread each, and party2's p99 is 34 to 41 ms before the flood. None of its commits was refused.
+
+| Flood | Its statements per second | party2's p99 from 2 s on, ms | Longest lag of its verifier, s |
+|---|--:|--:|--:|
+| Single inserts on 2,000 connections | 44,000-46,000 | 58; 58; 48 | 0.3 |
+| Updates of 20 rows with four indexes | 4,300-5,500 | **338; 477; 430** | 0.6-1.0 |
+| Inserts of 1,500 rows | 79-86 | 132; 87; 86 | 0.4-0.5 |
+| Scans of a million rows on 16 connections | 5 | 41; 41; 40 | 0.3 |
+
+A trace of the regulator explains the second row. The cost per byte changes by a factor of two to four within 300 ms, probably with the garbage collector and sync points on that one thread.
+The throttle keeps replay fully busy, so each rise adds 250 ms of delay before the limit follows. A budget of three quarters would absorb more, but a generally overloaded network would lose that quarter. It was not tried.
+
+Our first observer had 50 connections for 200 commits per second. Its own backlog then turned 400 ms of delay into a p99 of 6 s.
+
 ## Decisions
 
 | Question | Chosen | Alternatives |
