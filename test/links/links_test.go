@@ -127,8 +127,9 @@ func BenchmarkOutage(b *testing.B) {
 	time.Sleep(15 * time.Second)
 
 	commits := unaffected.stop(controlStart)
-	reportLatencies(b, "others-before-", slices.DeleteFunc(slices.Clone(commits), func(attempt commit) bool { return attempt.start.After(outageStart) }))
-	reportLatencies(b, "others-", slices.DeleteFunc(commits, func(attempt commit) bool { return attempt.start.Before(outageStart) }))
+	reportLatencies(b, "others-before-", selectCommits(commits, controlStart, warmUpDuration))
+	reportLatencies(b, "others-during-", selectCommits(commits, outageStart, outageDuration))
+	reportLatencies(b, "others-after-", selectCommits(commits, outageEnd, time.Hour))
 	var slowest time.Duration
 	for _, observer := range observers {
 		slowest = max(slowest, measureRecovery(observer.stop(outageEnd), outageEnd, time.Second))
