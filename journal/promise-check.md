@@ -30,7 +30,7 @@ The first five rows are the original requirements. The next are the other [guara
 | Transparent pruning, Untrusted archive | Reads of pruned and evicted rows equal the models while the archive hangs, fails or flips bits |
 | Available | Every unaffected replica node commits within 60 s. All recover without an operator, and none exits by itself |
 | A data directory stays within `max_local_mib` | Two samples a second of each limited node, except after a restore |
-| The feed has each change once, and its snapshot meets them | A cursor that moves between all nodes builds the final lists. So does a new snapshot every 20 s |
+| The feed has each change once, and its snapshot meets them | A cursor that moves between all nodes builds the final lists. So does a new snapshot every 10 s |
 | A failed backup leaves the earlier one valid | Faults interrupt its extension. A node is restored from it, and it verifies in the end |
 | Key rotations, a log node replacement and an admission survive a kill | The documented command succeeds when it is repeated |
 | A read-only node refuses writes | None of its writes commits |

@@ -167,14 +167,17 @@ func (run *combinedRun) auditFinalState(finalHeight uint64) {
 	run.LogEvent("queried an export of the database")
 }
 
-// followSnapshotFeeds begins a subscription with a snapshot every 20 s, and moves the newest one between all nodes.
+// followSnapshotFeeds begins a subscription with a snapshot every 10 s, and moves the newest one between all nodes.
 func (run *combinedRun) followSnapshotFeeds(ctx context.Context, random *rand.Rand) {
 	for ctx.Err() == nil {
 		feed := &subscription{cursor: "snapshot"}
 		run.snapshotFeeds = append(run.snapshotFeeds, feed)
-		for end := time.Now().Add(20 * time.Second); time.Now().Before(end) && notify.Sleep(ctx, errorBackoff) == nil; {
+		for end := time.Now().Add(10 * time.Second); time.Now().Before(end) && notify.Sleep(ctx, errorBackoff) == nil; {
+			if len(feed.changes) > 0 && feed.changes[len(feed.changes)-1].Position == 0 {
+				run.Statistics.AddCount("resumptions after a row of a snapshot", 1)
+			}
 			requestContext, cancel := context.WithTimeout(ctx, time.Second)
-			_ = run.readFeed(requestContext, feed, DrawElement(random, run.Network.listReadingNodes()), true, 1+random.IntN(100)) // Faults break streams.
+			_ = run.readFeed(requestContext, feed, DrawElement(random, run.Network.listReadingNodes()), true, 1+random.IntN(40)) // Faults break streams.
 			cancel()
 		}
 	}
@@ -191,9 +194,6 @@ func (run *combinedRun) finishSnapshotFeeds() {
 	require.NoError(run.t, errors.Join(errs...))
 	for _, feed := range run.snapshotFeeds {
 		run.history.SnapshotFeeds = append(run.history.SnapshotFeeds, feed.changes)
-		if len(feed.changes) > 0 && feed.changes[0].Position == 0 {
-			run.Statistics.AddCount("snapshots of the feed", 1)
-		}
 	}
 	run.LogEvent("finished the feeds")
 }
