@@ -17,7 +17,7 @@ The first five rows are the original requirements. The next are the other [guara
 | Promise | Check of the record |
 |---|---|
 | Saved, with a receipt | Each acknowledged write's receipt verifies and matches the final ledger of every node. Its elements, revisions and confidential terms are read afterwards |
-| Serializable, with equal results, digests and aborts | No dependency cycle. Seven serial models in ledger order. Equal outcomes, abort reasons, digests and rows on all replica nodes, of which one has never pruned |
+| Serializable, with equal results, digests and aborts | No dependency cycle. Serial models of the other workloads in ledger order. Equal outcomes, abort reasons, digests and rows on all replica nodes, of which one has never pruned |
 | Labeled | Each read equals the state at its height. An unlabeled one has all of its party's acknowledged commits, also on the read-only node. A cut-off node labels reads and refuses writes |
 | Flagged | Only that faults without damage raise no alarm. The simulation and `test/tamper` have the dishonest logs |
 | Never skipped | Each party's intervals are contiguous from height 1 or its admission, also after a join from a base. No sampled signature changes |
@@ -50,3 +50,51 @@ The first five rows are the original requirements. The next are the other [guara
 | The old secret opens no write from a minute after a rotation | Not here |
 | A log node deletes an erased payload | The simulation |
 | A migration to a limit directly after an upgrade under faults | Separately: `test/retention` migrates, and `test/upgrade` prunes old directories in place |
+
+## Results
+
+The machine had 32 cores and a load average of 60 to 250 from other work.
+
+| Run | Seed | Faults | Transactions | Result |
+|---|--:|--:|--:|---|
+| All features | 3 | 12 | 71,859 | A false alarm, below. Its other reports were two defects of the check |
+| All features | 4 | 8 | Not counted | A crash, below |
+| All features, after that fix | 4 | 15 | 80,940 | An error 1143, below. No other violation |
+| All features | 4 | 29 | 217,190 | No violation. It searched for 1,701 erased and 327 current ciphertexts, and the archive altered 1,292 replies |
+| Upgrade from 0.4.0 | 1 | 18, and 12 upgrades | 98,366 | No violation |
+| Simulation | 90000 to 90173 | 1,368 | 712,337 | Three seeds failed for one cause, below. The counts are those of the other 171 |
+
+No run lost data or gave a wrong answer.
+
+| Finding | State |
+|---|---|
+| [A key rotation ended a node that was reading the archive](bugs/restart-during-archive-read-exits.md) | Fixed |
+| [A verifier that joins after a repair raises `corrupt_ledger`](bugs/inventory-lacks-repaired-batches.md) | Open. After a lying archive, the run accepts that alarm about a limited verifier |
+| [A node with an abandoned key and no `trust` directory stays refused](bugs/empty-node-keeps-an-abandoned-key.md) | Open |
+| An erasure can fall between a statement's `IS_READABLE` and its decryption, which gives error 1143 | It follows from "no node returns it from then on". The guide says so now, and the client repeats that read once |
+| A node that has pruned serves a backup or `ledger.transactions` at only 100 to 600 batches a second here. One extension took 33 s at the median | Not changed. It makes the final reads the longest phase |
+| A node with an empty or old disk needed up to 160 s on starved cores, because it gets no witnesses while it lags | Not changed. The run waits 3 minutes and slows its clients |
+
+### Can the checks fail?
+
+The checker's unit tests corrupt a valid record in 25 further ways. Four defects were compiled into the server with `go build -overlay`:
+
+| Defect | Reported as |
+|---|---|
+| A rule's `SUM` starts at -1 | A committed booking that is impossible at its position |
+| An erasure skips the archive's objects | 67 erased ciphertexts in objects |
+| The usable size is twice the limit | Data directories of 72 and 76 MB |
+| A resumed snapshot repeats its last row | **Not found at first**: the short run had one small snapshot. It now takes more, in smaller steps, and fails unless it resumes one. It then reports a repeated row |
+
+The search for plaintexts has a control instead: it must find a public marker from the same statements.
+
+### Wrong guesses
+
+- A refusal of writes for 9 s ended 15 s after the nodes' start, which is the time between sync points. It was SeaweedFS, which blocks writes while it creates its first volumes.
+- Two current ciphertexts seemed lost at three parties. All were readable. Probably the boundary between two frames of an object had split the 16 bytes that the search used. With both ends of each ciphertext it has not recurred.
+
+### The unexplained failure of `test/upgrade`
+
+Its output was not kept, so its cause is not proven. Twelve runs under that load passed, with the releases already built after the first. Several parallel tests built the same release into one directory, and
+could replace an executable that another was starting. That fits a failure that no repetition shows, because later builds find the files current. Three runs without those files did not reproduce it. Each release is now built once.
+Those three runs failed for another reason: the current `vinterdb proposal submit` no longer reaches nodes of 0.2.0, so that test now uses the old command.

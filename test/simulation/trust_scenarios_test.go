@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vinterhall/vinterdb/internal/base/bugtest"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/network/anchor"
+	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -92,5 +94,32 @@ func TestAnchorOfAFastClockDoesNotOutrankLaterOnes(t *testing.T) {
 		s.skipTime(25 * time.Hour)
 		time.Sleep(observationTime)
 		s.requireMarker(acknowledged)
+	})
+}
+
+func TestNodeWithAnAbandonedRotationReturnsAfterItLosesItsTrustDirectory(t *testing.T) {
+	runScenario(t, func(s *simulation) {
+		const rotatedName = "party2-replica1"
+		nodes, isolated := s.listRunningPartyNodes(), cluster.ListNames(s.listPartyNodes("party1"))
+		s.partition(isolated, s.Network.ListOtherNames(isolated...))
+		s.rotateKey(rotatedName)
+		s.synchronizeNodes(s.listPartyNodes("party2", "party3"))
+		s.Network.KillNodes(cluster.ListNames(s.Network.ListNodes(proof.RoleLog))...)
+		recovery := s.prepareRecovery("log", []cluster.Node{s.Network.GetNode("party1-verifier")}, true)
+		s.Network.KillNodes(cluster.ListNames(nodes)...) // Otherwise party1 would copy the rotation.
+		s.executeRecovery(recovery, "party1", "party2", "party3")
+		s.Heal()
+		s.startMachines(s.listMachines(nodes)...)
+		s.waitForEpoch(nodes, recovery.epoch)
+
+		s.Network.KillNodes(rotatedName)
+		s.eraseMachine(s.getMachine(rotatedName))
+		require.NoError(s.t, s.StartNode(rotatedName))
+		time.Sleep(20 * time.Second)
+		bugtest.ExpectFailure(s.t, "journal/bugs/empty-node-keeps-an-abandoned-key.md",
+			s.Network.GetNode(rotatedName).CheckStatus(s.t.Context(), func(status httpapi.Status) bool { return status.Ready }))
+
+		s.installAnchor(s.getMachine(rotatedName), s.getAnchorTarget(recovery))
+		s.Network.StartAll()
 	})
 }
