@@ -36,7 +36,9 @@ func startArchiveOutage(t *testing.T) (_ *network, early *proof.Receipt) {
 		},
 	}), t}
 	network.executeSQL("party1", "CREATE TABLE events (id INT AUTO_INCREMENT PRIMARY KEY, note TEXT)")
-	early = network.executeSQL("party1", "INSERT INTO events (note) VALUES ('early')")
+	for early == nil || early.Height%2 == 0 { // The log root at an odd height needs a batch. That at a multiple of 16 stays local.
+		early = network.executeSQL("party1", "INSERT INTO events (note) VALUES ('early')")
+	}
 	network.WaitForStatus(verifierName, func(status httpapi.Status) bool { return status.Parties[1].CountersignedHeight >= early.Height })
 	network.KillNodes("party2-verifier")
 	time.Sleep(3 * time.Second) // The sealed batches must span more than one refresh of the Network page.
