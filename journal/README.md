@@ -106,7 +106,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [sql-sessions](sql-sessions.md) | Removing go-mysql-server; the plan cache; deferred writes and their thresholds |
 | | [statement-cost](statement-cost.md) | Where a short statement's time goes, and the gain of each change |
 | | [idempotency-without-trial-runs](idempotency-without-trial-runs.md) | Keys that committed without a request record |
-| | [transaction-hints](transaction-hints.md) | The idempotency key and `BEGIN` without round trips |
+| | [transaction-hints](transaction-hints.md) | The idempotency key, `BEGIN` and `COMMIT` without round trips |
 | | [query-engine](query-engine.md) | Binding by slot, one join operator, plans without statistics; MySQL as an oracle |
 | | [report-speed](report-speed.md) | Row decoding, iterator reuse and covered scans; cancellation and memory pools |
 | | [expressions](expressions.md) | One evaluator for queries and replay; where MySQL surprised us |

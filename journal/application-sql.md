@@ -146,6 +146,15 @@ Whole runs of 3 s then alternated between the two builds. **The gain is 7% with 
 | `oltp_read_write`, 8 busy Xeon cores | 6 | 753; 1,023; 954 | 1,021; 797; 789 |
 | | 24 | 1,559; 1,698; 1,652 | 1,562; 1,541; 1,252 |
 
+A later comparison on a quiet EPYC VM kept the change. Two networks ran side by side on 16 cores each and swapped them, five times. These are the medians of `oltp_read_write` on 100,000 rows, and the change won all fifteen pairs with up to 12 connections.
+
+| Connections | 3 | 6 | 12 | 24 | 48 |
+|---|--:|--:|--:|--:|--:|
+| Without blocking workers, tx/s | 399 | 709 | 1,135 | 1,562 | 1,591 |
+| With them | 421 | 743 | 1,182 | 1,565 | 1,509 |
+
+A profile of all seven nodes at 24 connections had no safe change above 2%: statements took 28%, their sockets 12%, Go's scheduler and monitor thread 16%, and ordering, relaying and four replays most of the rest.
+
 The commit is what remains. A trace of system calls shows no step of a lone commit's 1,550 µs above 200, except the sync with 380, and [none can be removed for much](process-budget.md#bounds).
 A hot row's lock passes on once per commit, at the rate of serial commits: 464 per second with 12 connections on three nodes, against 445.
 

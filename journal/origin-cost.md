@@ -89,3 +89,47 @@ One party with `--constraints`, in three alternating runs against release 0.4.0 
 | 431c67f0, also with confidential columns, bases and cheaper replay | 50,127; 52,697; 53,473 | 31,517; 41,994; 38,347 | 1.37 |
 
 So the throughput at saturation has not improved, and may have fallen by a few percent. No run compared the first and the last build directly.
+
+## A second round
+
+At [50,000 tx/s](full-size-runs.md#with-slow-nodes-judged-against-their-siblings), two nodes of the busiest party saturated when the third was slow. The aim was a third less CPU time per transaction of a node's own clients. **It fell by about an eighth.**
+
+One replica node ran on 4 cores with TLS, 50 ms from the log, beside `consortiumbench submit --rate 40000 --constraints --rules`. Its clients were `bench --production`. *Origin cost* is here the node's additional CPU time per write and read, including their replay.
+Four such networks ran side by side on a quiet 32-core EPYC VM, and the builds rotated through them. The same load costs 220 to 260 µs on a Xeon VM with four cores, and 180 with two.
+
+| Per write and read, after the first change below | Count | µs on EPYC, under `perf` |
+|---|--:|--:|
+| Round trips, each one `recvfrom`, one `sendto` and two TLS records | 2.73, before 3.23 | |
+| `sendto`, which on loopback includes the client's receive path | | 53 |
+| `recvfrom` | | 20 |
+| TLS | | 18 |
+| Dispatch | | 21 |
+| Commands | | 170 |
+| Of those: reading rows; opening and sealing confidential values; allocating; the receipt | About 40 allocations, 6.5 KB in all | 13; 13 and 4; 11; 4 |
+| Commits that blocked a worker although they could park | 0.26, on the Xeon | |
+
+| Origin cost, µs, in four or five rotations | Open loop | Saturated | tx/s when saturated |
+|---|---|---|---|
+| ce21cceb, at 6,250 tx/s | 303; 313; 288; 300 | 311; 274; 279; 273 | 8,347; 10,430; 8,887; 10,122 |
+| [`COMMIT` as a hint](transaction-hints.md#commit-as-a-third-hint) | 292; 293; 269; 286 | 266; 250; 263; 242 | 9,802; 11,311; 9,152; 11,370 |
+| ce21cceb on another instance, at 5,000 tx/s | 379; 244; 296; 243; 273 | | |
+| The hint, the prefetch and the commit timer | 359; 227; 248; 241; 259 | | |
+| Also timed polls up to a wait of four intervals | 343; 211; 250; 234; 240 | | |
+
+| Change | Its own effect |
+|---|---|
+| The hint | 6% in the open loop, and 10% when saturated |
+| Prefetching a connection's TLS state, and its stack after a commit | 2%: 267 and 264 against 271 and 270 µs, for connections of one process that took different variants. Nothing on the Xeon |
+| The timer for slow commits had signaled all that were pending, every 200 ms. Each then blocked a worker on a channel | Not resolved apart from the hint. It affects more commits as their latency grows: all of them at 200 ms |
+| Timed polls stopped once requests waited for one interval, which serving one poll takes on these cores | 4% |
+
+| Tried without enough gain | Result |
+|---|---|
+| `TCP_QUICKACK` off after a long commit, when Linux has left its mode of delayed ACKs ("Try prefetching a connection's TLS state, and delaying its ACKs after a commit") | `recvfrom` takes 8 µs less and `sendto` 5.5 more |
+| A worker extends its time slice while no other goroutine is runnable. We had blamed the ends of slices for a saturated node's idle time | 3.73, 3.78, 3.45 and 3.67 cores against 3.72, 3.65, 3.35 and 3.68, and no more transactions |
+| The polling worker always keeps its processor | 343; 217; 251; 216; 250 µs against the table's last row |
+| Polls every 2 ms | 241 against 242 µs. On the Xeon, forced intervals of 0, 1, 2 and 4 ms gave SQL 1.21, 0.98, 0.95 and 0.89 times replay's CPU time |
+
+**A fresh VM doubles the cost.** An instance's first run took 480 µs under `perf` and its second 260 without. Another's first took 359 and its later ones 227 to 259. The node then spends 0.34 cores on the first use of heap pages, and 0.15 on that of the page cache.
+
+The rest is flat: no function of the commands has 3% of them, and they take four times as long as with warm caches. A cache of recent payloads, fewer allocations, strong pointers to plans and skipping a second read of TLS would each save 1 to 2%, by the profile, and were not built.

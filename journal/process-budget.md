@@ -54,8 +54,8 @@ These were estimated from the profiles and not built:
 |---|---|---|
 | A party checks each signature once | At most 4% of a replica node | A node would trust its sibling for an outcome, which none does today |
 | Dropping the ledger from the page cache | 2% on a fresh VM | Nothing once the cache is full, and a lagging node would read the disk |
-| `COMMIT` as a hint on the last statement | 0.5 of 3.2 round trips: 5% in a closed loop, 2.5% at the busiest party | A transaction's callback does not know its last statement, and fences would need rules for a delayed one |
-| Prefetching a connection's TLS state | 1.5% of a saturated origin | It needs the private fields of `crypto/tls` |
+| `COMMIT` as a hint on the last statement | 0.5 of 3.2 round trips: 5% in a closed loop, 2.5% at the busiest party | A transaction's callback does not know its last statement, and fences would need rules for a delayed one. It was [built later](transaction-hints.md#commit-as-a-third-hint) |
+| Prefetching a connection's TLS state | 1.5% of a saturated origin | It needs the private fields of `crypto/tls`. It was [built later](origin-cost.md#a-second-round) |
 | Log nodes sign during their sync | 80 of a lone commit's 1,700 µs | It takes another handoff |
 
 ## Collections

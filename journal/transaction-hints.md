@@ -24,3 +24,16 @@
 - **A hint that was refused unread still protects the transaction.** It starts, and cannot commit writes until it has a key.
 - **A hinted autocommit write counts as sent at the connection's last reply.** It may have been delayed past a fence. After `not_committed`, the Go client therefore uses `SET`.
 - The key is not part of the cached text. In a prepared statement it is a parameter.
+
+## COMMIT as a third hint
+
+Half of `trade`'s transactions still ended with a round trip that carried only `COMMIT`. It had been [rejected](process-budget.md#bounds) for two reasons, and neither held.
+
+- **A callback does not know its last statement.** It need not: `ExecLater` queues a write whose result the caller does not need, and the client sends it before the next statement or with the commit.
+  A method that commits at once was rejected, because the callback could then fail after its commit.
+- **Fences need no new rule.** A key's height already is that of the connection's last reply until the client has had to wait for another. So a first statement that also commits is fenced like an autocommit write.
+
+The hint means the same as the text `statement; COMMIT`, which prepared statements cannot have: a failure stops before the commit, and leaves the transaction open. `LOAD DATA` cannot have it, because a driver reports a file's read error only after the reply.
+The benchmark uses it only for writes that must change one row. It saves [6 to 10%](origin-cost.md#a-second-round) of an origin's CPU time per transaction.
+
+Sending several queued writes together would save another 0.26 of 2.73 round trips, or an estimated 4%. It was not built: it needs prepared texts of several statements, and the application could not check their row counts before the commit.
