@@ -92,7 +92,7 @@ So the throughput at saturation has not improved, and may have fallen by a few p
 
 ## A second round
 
-At [50,000 tx/s](full-size-runs.md#with-slow-nodes-judged-against-their-siblings), two nodes of the busiest party saturated when the third was slow. The aim was a third less CPU time per transaction of a node's own clients. **It fell by about an eighth.**
+At [50,000 tx/s](full-size-runs.md#with-slow-nodes-judged-against-their-siblings), two nodes of the busiest party saturated when the third was slow. The aim was a third less CPU time per transaction of a node's own clients. **It fell by 7% at half load and by 10% at saturation.**
 
 One replica node ran on 4 cores with TLS, 50 ms from the log, beside `consortiumbench submit --rate 40000 --constraints --rules`. Its clients were `bench --production`. *Origin cost* is here the node's additional CPU time per write and read, including their replay.
 Four such networks ran side by side on a quiet 32-core EPYC VM, and the builds rotated through them. The same load costs 220 to 260 µs on a Xeon VM with four cores, and 180 with two.
@@ -114,19 +114,19 @@ Four such networks ran side by side on a quiet 32-core EPYC VM, and the builds r
 | [`COMMIT` as a hint](transaction-hints.md#commit-as-a-third-hint) | 292; 293; 269; 286 | 266; 250; 263; 242 | 9,802; 11,311; 9,152; 11,370 |
 | ce21cceb on another instance, at 5,000 tx/s | 379; 244; 296; 243; 273 | | |
 | The hint, the prefetch and the commit timer | 359; 227; 248; 241; 259 | | |
-| Also timed polls up to a wait of four intervals | 343; 211; 250; 234; 240 | | |
+| Also timed polls up to a wait of four intervals, which were removed | 343; 211; 250; 234; 240 | | |
 
 | Change | Its own effect |
 |---|---|
 | The hint | 6% in the open loop, and 10% when saturated |
 | Prefetching a connection's TLS state, and its stack after a commit | 2%: 267 and 264 against 271 and 270 µs, for connections of one process that took different variants. Nothing on the Xeon |
 | The timer for slow commits had signaled all that were pending, every 200 ms. Each then blocked a worker on a channel | Not resolved apart from the hint. It affects more commits as their latency grows: all of them at 200 ms |
-| Timed polls stopped once requests waited for one interval, which serving one poll takes on these cores | 4% |
 
 | Tried without enough gain | Result |
 |---|---|
 | `TCP_QUICKACK` off after a long commit, when Linux has left its mode of delayed ACKs ("Try prefetching a connection's TLS state, and delaying its ACKs after a commit") | `recvfrom` takes 8 µs less and `sendto` 5.5 more |
 | A worker extends its time slice while no other goroutine is runnable. We had blamed the ends of slices for a saturated node's idle time | 3.73, 3.78, 3.45 and 3.67 cores against 3.72, 3.65, 3.35 and 3.68, and no more transactions |
+| Timed polls continue while requests wait for up to four intervals, because serving one poll takes most of one on these cores ("Keep polling on the timer while requests wait for up to four intervals") | 4% less at half load. But one party in a closed loop committed 53,547, 53,773 and 55,538 tx/s against 55,064, 54,828 and 56,864, and capacity matters more |
 | The polling worker always keeps its processor | 343; 217; 251; 216; 250 µs against the table's last row |
 | Polls every 2 ms | 241 against 242 µs. On the Xeon, forced intervals of 0, 1, 2 and 4 ms gave SQL 1.21, 0.98, 0.95 and 0.89 times replay's CPU time |
 

@@ -17,9 +17,7 @@ const (
 	maxPollInterval = time.Millisecond
 	// minRequestsPerPoll is the mean below which the timer would wake threads as often as the requests do.
 	minRequestsPerPoll = 2
-	// The timer stops while requests wait for over saturationFactor intervals. Serving one poll's requests in turn takes up to one.
-	saturationFactor = 4
-	coalescingPeriod = 100 * time.Millisecond
+	coalescingPeriod   = 100 * time.Millisecond
 	// typicalHandlerDuration gives the number of sockets that one worker serves within a poll interval.
 	typicalHandlerDuration = 25 * time.Microsecond
 )
@@ -41,7 +39,7 @@ func (coalescer *coalescer) computeInterval(now time.Time, totalQueueDelay time.
 	}
 	interval = min(coalescer.parkedDuration/requestCount/waitDivisor, maxPollInterval)
 	// Requests that wait for a core form groups anyway, and a timer would only leave threads idle.
-	isSaturated := (totalQueueDelay-coalescer.initialQueueDelay)/requestCount > saturationFactor*interval
+	isSaturated := (totalQueueDelay-coalescer.initialQueueDelay)/requestCount > interval
 	coalescer.periodStart, coalescer.requestCount, coalescer.parkedDuration, coalescer.initialQueueDelay = now, 0, 0, totalQueueDelay
 	if isSaturated || interval < minPollInterval || interval < minRequestsPerPoll*elapsed/requestCount {
 		return 0, true

@@ -17,13 +17,12 @@ func TestPollIntervalFollowsTheParkedTime(t *testing.T) {
 		requestCount                             int
 		meanParkedTime, meanQueueDelay, expected time.Duration
 	}{
-		"short transactions at a distant log":   {1300, 8 * time.Millisecond, 200 * time.Microsecond, 500 * time.Microsecond},
-		"requests that wait for their own poll": {1300, 8 * time.Millisecond, time.Millisecond, 500 * time.Microsecond},
-		"saturated node":                        {1300, 8 * time.Millisecond, 3 * time.Millisecond, 0},
-		"stalled log":                           {1300, time.Second, 0, maxPollInterval},
-		"long transactions":                     {1300, time.Millisecond, 0, 0},
-		"few requests":                          {100, 8 * time.Millisecond, 0, 0},
-		"no request":                            {0, 0, 0, 0},
+		"short transactions at a distant log": {1300, 8 * time.Millisecond, 200 * time.Microsecond, 500 * time.Microsecond},
+		"saturated node":                      {1300, 8 * time.Millisecond, time.Millisecond, 0},
+		"stalled log":                         {1300, time.Second, 0, maxPollInterval},
+		"long transactions":                   {1300, time.Millisecond, 0, 0},
+		"few requests":                        {100, 8 * time.Millisecond, 0, 0},
+		"no request":                          {0, 0, 0, 0},
 	} {
 		start := time.Now()
 		measured := coalescer{periodStart: start, requestCount: test.requestCount, parkedDuration: time.Duration(test.requestCount) * test.meanParkedTime}
