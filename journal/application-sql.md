@@ -153,6 +153,8 @@ A later comparison on a quiet EPYC VM kept the change. Two networks ran side by 
 | Without blocking workers, tx/s | 399 | 709 | 1,135 | 1,562 | 1,591 |
 | With them | 421 | 743 | 1,182 | 1,565 | 1,509 |
 
+On the earlier instance with under 1% steal time, MariaDB had 1,035 to 1,101 tx/s of `tpcc` on 12 connections, and 1,965 to 2,008 of `oltp_read_write` on 24. That made our ratios 1.2 and 1.1; with 2 to 14% they [are](../docs/reference/performance.md#beside-mariadb) 1.1 and 1.0.
+
 A profile of all seven nodes at 24 connections had no safe change above 2%: statements took 28%, their sockets 12%, Go's scheduler and monitor thread 16%, and ordering, relaying and four replays most of the rest.
 
 The commit is what remains. A trace of system calls shows no step of a lone commit's 1,550 µs above 200, except the sync with 380, and [none can be removed for much](process-budget.md#bounds).
