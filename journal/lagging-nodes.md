@@ -3,7 +3,7 @@
 **Problem.** At 50,000 tx/s the slowest verifier of the full topology lagged by 13.6 s, against a target of 2. The aim was to make a lagging node markedly cheaper per transaction, so that lag corrects itself.
 **That was not reached. A lag of up to 4 s no longer makes a node dearer, and a verifier needs less memory.**
 
-All figures are from a shared Emerald Rapids VM at a load average of 100 to 350. *Production* is a recording of `bench --production` with two parties, 67 transactions per batch and 44 per submission.
+All figures are from a shared Emerald Rapids VM at a load average of 50 to 350. *Production* is a recording of `bench --production` with two parties, 67 transactions per batch and 44 per submission.
 *Consortium* is one of `consortiumbench submit --rate 50000 --constraints --rules`, with about 200 per batch.
 
 ## Lagging nodes lack CPU time as a whole
@@ -61,11 +61,13 @@ The last three each addressed 1.5 to 3% of that stage's samples, so a stall on o
 
 ## All changes together
 
-A node on four cores fetched and replayed *consortium*, 1.75 million transactions, from an empty disk. Three alternating runs beside ce21cceb, on cores that other processes also used:
+A node on four cores fetched and replayed *consortium*, 1.75 million transactions, from an empty disk. Two sets of three alternating runs beside ce21cceb, on cores that other processes also used:
 
 | | Thousand tx/s before | After | CPU µs before | After | Peak MiB before | After |
 |---|---|---|---|---|--:|--:|
 | Verifier | 111; 115; 142 | 133; 121; 149 | 19.6; 19.4; 17.5 | 18.2; 17.5; 16.9 | 2,050 | 1,470 |
 | Replica node | 108; 135; 137 | 121; 133; 151 | 18.7; 15.9; 16.6 | 18.1; 17.5; 15.7 | 1,950 | 2,000 |
+| Verifier, second set | 133; 133; 142 | 123; 149; 135 | 18.5; 18.9; 17.4 | 20.1; 17.5; 18.1 | 2,050 | 1,380 |
+| Replica node, second set | 127; 135; 149 | 129; 129; 131 | 18.9; 16.9; 16.1 | 17.2; 18.1; 18.6 | 1,980 | 1,950 |
 
-The replica node's difference is within the noise. These runs do not show the target of 200,000 tx/s.
+**Only the verifier's memory differs by more than the noise.** These runs do not show the target of 200,000 tx/s.
