@@ -25,6 +25,7 @@ func TestLyingVerifierIsNamed(t *testing.T) {
 	const dishonestVerifier = "party3-verifier"
 	n := startNetwork(t, cluster.Options{})
 	n.startLoad()
+	n.WaitForStatus(dishonestVerifier, func(status httpapi.Status) bool { return status.CountersignedHeight > 0 }) // The quorum may lack it.
 	n.StopNodes(dishonestVerifier)
 	privateKey, err := secretfile.LoadKey(n.GetKeyFile(dishonestVerifier))
 	require.NoError(t, err)
