@@ -168,6 +168,8 @@ These are three runs in which both builds ran at once, on a VM that lost a third
 |---|---|---|---|
 | Before | 258; 348; 10,158 | 1,679; 6,423; 7,078 | 4,522; 3,015; 9,699 |
 | After | 247; 220; 864 | 496; 1,876; 1,581 | 705; 1,155; 1,729 |
+| One run without steal time: before, at 17,500 tx/s | 83 | 651 | 422 |
+| After, at 15,800 tx/s and with other changes to replay and SQL | 82 | 229 | 116 |
 
 Shedding on a standing queue of 50 ms was not built. A node cannot tell such a pool from a closed loop, for which refusals gain nothing.
 

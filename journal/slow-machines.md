@@ -95,3 +95,8 @@ and 260,000 to 300,000 once the ledger had arrived. So batches are not too small
 | Decoding them again for replay; for the hash index | 6.5; 2.7 |
 
 Only the last row is avoidable, and was left. The benchmark's clients did cost more: while their whole party was stale, each retry opened a new TLS connection. The Go client never did, and they no longer do.
+
+## Thirteen parties return
+
+In `BenchmarkOutage` on an idle 32-core VM, another party's p99 was 46 and 56 while 13 of 40 parties were cut off. Those committed again after 1.0 to 2.0 s. But in the first two seconds of their return, the other party's
+slowest commit took 489, 1,012 and 1,796 in three runs. Its fetcher changed its source then. All 85 nodes and their proxies share the cores, so we do not know whether the log's followers or the machine caused that.
