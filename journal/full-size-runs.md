@@ -244,6 +244,11 @@ Each had four steps of 25 s, and all checks passed. **No rate met the target.** 
   So that party has no spare node at this rate.
 - **In the first run, whole parties had slow VMs**, probably because VMs that start together share a host. Three nodes with over 2 cores of steal time could not replay 35,000 tx/s.
 
+## With COMMIT in the last write, and slower moves of clients
+
+**Question.** The p99 of 2 s at 50,000 tx/s came from two nodes that moved all their clients to a third at once. With that fixed and a tenth less CPU time at the origin, does the busiest party sustain
+50,000 tx/s of `--production` for minutes, and at which p99? One machine cannot hold 160 party nodes at that rate.
+
 ## What stands in the way
 
 | Obstacle | Measurement | Next idea |
