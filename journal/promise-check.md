@@ -53,7 +53,7 @@ The first five rows are the original requirements. The next are the other [guara
 
 ## Results
 
-The machine had 32 cores and a load average of 60 to 250 from other work.
+The machine had 32 cores and a load average of 40 to 250, mostly from other work. With seed 5 the whole script took 6 minutes.
 
 | Run | Seed | Faults | Transactions | Result |
 |---|--:|--:|--:|---|
@@ -61,7 +61,10 @@ The machine had 32 cores and a load average of 60 to 250 from other work.
 | All features | 4 | 8 | Not counted | A crash, below |
 | All features, after that fix | 4 | 15 | 80,940 | An error 1143, below. No other violation |
 | All features | 4 | 29 | 217,190 | No violation. It searched for 1,701 erased and 327 current ciphertexts, and the archive altered 1,292 replies |
+| All features, with fewer transactions a second | 5 | 29 | 73,645 | No violation |
+| The same | 6 | 29 | 90,491 | No violation |
 | Upgrade from 0.4.0 | 1 | 18, and 12 upgrades | 98,366 | No violation |
+| Upgrade from 0.4.0 | 5 | 18, and 12 upgrades | 175,665 | No violation |
 | Simulation | 90000 to 90173 | 1,368 | 712,337 | Three seeds failed for one cause, below. The counts are those of the other 171 |
 
 No run lost data or gave a wrong answer.
