@@ -138,3 +138,44 @@ func TestQueryReadsTheQueuedWrite(t *testing.T) {
 	require.Equal(t, 1, actual)
 	f.requireCounter(1)
 }
+
+func TestRefusedQueuedWriteEndsTheTransaction(t *testing.T) {
+	f, ctx := newFixture(t, 1), t.Context()
+	for expected, queueWrite := range map[string]func(*Transaction){
+		"still open": func(transaction *Transaction) {
+			rows, err := transaction.Query(ctx, "SELECT id FROM counters")
+			require.NoError(t, err)
+			defer rows.Close()
+			_ = transaction.ExecLater(ctx, increment)
+		},
+		"argument 1": func(transaction *Transaction) {
+			_ = transaction.ExecLater(ctx, "UPDATE counters SET n = ?", struct{}{})
+		},
+	} {
+		_, err := f.RunTransaction(ctx, func(transaction *Transaction) error {
+			require.NoError(t, transaction.ExecLater(ctx, increment))
+			queueWrite(transaction) // Ignoring the error must not commit the other write.
+			return nil
+		})
+		require.ErrorContains(t, err, expected)
+		f.requireCounter(0)
+	}
+}
+
+func TestQueuedWriteKeepsItsArguments(t *testing.T) {
+	f, ctx := newFixture(t, 1), t.Context()
+	result, err := f.RunTransaction(ctx, func(transaction *Transaction) error {
+		hundreds, digit := 0, []byte{0}
+		arguments := []any{&hundreds, 0, digit, []byte(nil)}
+		for index := range 3 {
+			hundreds, arguments[1], digit[0] = 100*index, 10*index, '1'+byte(index)
+			require.NoError(t, transaction.ExecLater(ctx, "INSERT INTO counters (n) VALUES (? + ? + CAST(? AS SIGNED) + (? IS NOT NULL))", arguments...))
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	var actual string
+	require.NoError(t, f.QueryRow(ctx, "SELECT GROUP_CONCAT(n ORDER BY id) AS n FROM counters").Scan(&actual))
+	require.Equal(t, "0,1,112,223", actual)
+	require.Zero(t, result.LastInsertID, "it would be missing after a lost reply, and on a node without hints")
+}

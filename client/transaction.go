@@ -5,9 +5,12 @@ import (
 	"context"
 	"database/sql"
 	"database/sql/driver"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"regexp"
+	"slices"
 
 	"github.com/go-sql-driver/mysql"
 
@@ -60,7 +63,7 @@ func newTransactionAttempt(ctx context.Context, run func(*Transaction) error) wr
 		}
 		result, err := conn.sendCommit(ctx, last.query, last.arguments...)
 		if err == nil {
-			return result, nil
+			return Result{Receipt: result.Receipt}, nil // The reply has an AUTO_INCREMENT value only if a write carried the commit.
 		} else if last.query != commitStatement && !errors.As(err, new(*UnknownOutcomeError)) {
 			err = cmp.Or(conn.rejectStaleFailure(ctx, err), err)
 		}
@@ -181,14 +184,40 @@ func (t *Transaction) Exec(ctx context.Context, query string, arguments ...any) 
 }
 
 // ExecLater is Exec for a write whose result the caller does not need, and whose error ends the transaction. It sends the write before the
-// next statement, or else together with the commit, which saves a round trip. The arguments must not change until then.
-// The returned error is that of an earlier statement.
+// next statement, or else together with the commit, which saves a round trip. The returned error may be that of an earlier statement.
+// RunTransaction reports it too, so run can ignore it.
 func (t *Transaction) ExecLater(ctx context.Context, query string, arguments ...any) error {
 	err := t.finishEarlierStatements(ctx)
-	if err == nil {
-		t.queued = &queuedWrite{query, arguments}
+	if t.failure = cmp.Or(t.failure, err); err != nil {
+		return t.failure
 	}
-	return err
+	copies, err := t.session.copyArguments(arguments)
+	if t.failure = t.session.markRetryable(err); err == nil {
+		t.queued = &queuedWrite{query, copies}
+	}
+	return t.failure
+}
+
+// copyArguments returns the driver's values of arguments, which share no memory with the caller.
+func (s session) copyArguments(arguments []any) ([]any, error) {
+	copies := make([]any, len(arguments))
+	return copies, s.Raw(func(raw any) error {
+		for index, argument := range arguments {
+			converted := driver.NamedValue{Value: argument}
+			if err := raw.(*connection).CheckNamedValue(&converted); err != nil {
+				return fmt.Errorf("convert argument %d: %w", index+1, err)
+			}
+			switch value := converted.Value.(type) {
+			case []byte:
+				copies[index] = slices.Clone(value)
+			case json.RawMessage:
+				copies[index] = slices.Clone(value)
+			default:
+				copies[index] = value
+			}
+		}
+		return nil
+	})
 }
 
 // Query runs a query. Close the result or read it to its end before the next statement.
