@@ -12,7 +12,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/notify"
 )
 
-// releaseTimeout bounds a wait for space. A later statement may hold its file without growing, as it does for a slow client.
+// releaseTimeout bounds a wait in which no file releases space. A later statement may hold its file without growing, as it does for a slow client.
 const releaseTimeout = 2 * time.Second
 
 // Space limits the files of all statements. It is safe for concurrent use.
@@ -31,6 +31,8 @@ type Disk struct {
 	// files are the open ones, oldest first.
 	files      []*File
 	fileClosed notify.Signal
+	// releaseTime is when a file last released any space.
+	releaseTime time.Time
 }
 
 // RemoveOrphans deletes the empty files of a process that crashed between creating and unlinking them. No File may be open.
@@ -54,14 +56,18 @@ func (disk *Disk) removeFile(file *File, byteCount uint64) {
 	defer disk.mutex.Unlock()
 	disk.files = slices.DeleteFunc(disk.files, func(other *File) bool { return other == file })
 	disk.Space.ReleaseTemporary(byteCount)
+	if byteCount > 0 {
+		disk.releaseTime = time.Now()
+	}
 	disk.fileClosed.Broadcast()
 }
 
 // reserveBlock fails at once only for the newest file. The others wait for its space, so the oldest statement completes
 // however often the later ones are retried.
 func (disk *Disk) reserveBlock(file *File) error {
-	for {
+	for startTime := time.Now(); ; {
 		disk.mutex.Lock()
+		idleDuration := min(time.Since(startTime), time.Since(disk.releaseTime))
 		fileClosed, isNewest := disk.fileClosed.Changed(), disk.files[len(disk.files)-1] == file
 		err := disk.Space.ReserveTemporary(blockBytes)
 		disk.mutex.Unlock()
@@ -70,7 +76,7 @@ func (disk *Disk) reserveBlock(file *File) error {
 		}
 		select {
 		case <-fileClosed:
-		case <-time.After(releaseTimeout):
+		case <-time.After(releaseTimeout - idleDuration):
 			return err
 		}
 	}

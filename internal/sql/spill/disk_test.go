@@ -61,3 +61,28 @@ func TestOnlyAnOlderFileWaitsForSpace(t *testing.T) {
 		require.Zero(t, space.usedBytes)
 	})
 }
+
+func TestStatementsThatFailWithoutSpaceDoNotExtendAWait(t *testing.T) {
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		disk := &Disk{Directory: directory, Space: &countedSpace{maxBytes: 2 * blockBytes}}
+		older, idle := &File{Disk: disk}, &File{Disk: disk}
+		for _, file := range []*File{older, idle} {
+			require.NoError(t, allocateBlocks(file, 1))
+			defer file.Close()
+		}
+		var retries sync.WaitGroup
+		defer retries.Wait()
+		retries.Go(func() {
+			for range 10 {
+				time.Sleep(releaseTimeout / 3)
+				refused := &File{Disk: disk}
+				assert.Error(t, allocateBlocks(refused, 1))
+				refused.Close()
+			}
+		})
+		start := time.Now()
+		require.Error(t, allocateBlocks(older, 1))
+		require.Equal(t, releaseTimeout, time.Since(start))
+	})
+}
