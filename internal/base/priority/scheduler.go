@@ -90,7 +90,7 @@ func (scheduler *Scheduler) grantTurns(now time.Time) {
 	scheduler.running = slices.DeleteFunc(scheduler.running, func(running *turn) bool { return now.Sub(running.start) >= turnExpiry })
 	// With two idle processors, some of the running turns belong to tasks that are blocked.
 	for ; len(scheduler.waiting) > 0; idleCount-- {
-		hasProcessor := idleCount > 1 || idleCount == 1 && len(scheduler.running) < totalCount
+		hasProcessor := idleCount > 1 || idleCount == 1 && len(scheduler.running) < max(totalCount-1, 1)
 		if !hasProcessor && now.Before(scheduler.minShareTime) {
 			break
 		}

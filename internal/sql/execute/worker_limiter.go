@@ -21,7 +21,7 @@ var scanWorkers workerLimiter
 func (limiter *workerLimiter) acquireWorkers() (count int) {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
-	count = min(runtime.GOMAXPROCS(0)-limiter.activeCount, maxWorkersPerScan)
+	count = min(runtime.GOMAXPROCS(0)-1-limiter.activeCount, maxWorkersPerScan)
 	if count < 2 {
 		return 0
 	}
