@@ -54,6 +54,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [rules-across-rows](rules-across-rows.md) | Lookups, sums and deadlines in policies, and historical imports |
 | | [confidential-cells](confidential-cells.md) | Cells, keys and disclosures: their speed, and what building them changed |
 | | [confidential-sql](confidential-sql.md) | How SQL keeps values sealed, and what that costs |
+| | [confidential-scans](confidential-scans.md) | The limit of a scan that decrypts, and what a fourth worker costs |
 | | [erasure](erasure.md) | Deleting past values from every node and object, and the hashes that could confirm a guess |
 | Replay | [replay-cost](replay-cost.md) | CPU per transaction |
 | | [replay-on-real-nodes](replay-on-real-nodes.md) | Why a node needs twice the CPU time of `replaybench`, hashing in lanes, and what gained nothing |

@@ -71,3 +71,4 @@ The target of a million was missed, and no idle machine was measured. The column
 A real node also read each payload with its own `pread`. A scan in [version order](cold-scans.md) visits ascending slots, so each processor now keeps 32 KiB that follow such a sequence, and prefetches an archived segment 512 KiB ahead.
 `SUM(price)` over a million rows on a replica node fell from 4.43 to 4.47 µs of CPU time per row to 3.70 to 3.86, in two and three runs at a load average of 65 to 70. Three workers would thus reach 0.8 million rows a second, so the target is still missed.
 It needs 3 µs. The four SHA-512 compressions take 1.1 µs and the set-up of AES-GCM 0.6. Only hashing eight rows at once with AVX-512 would close the gap, and the scan would then have to unwrap the keys of rows that it has not yet filtered.
+[Later measurements](confidential-scans.md) used an idle machine.
