@@ -25,6 +25,7 @@ from that decision. The current ones are in [performance.md](../docs/reference/p
 | | [fault-suite](fault-suite.md) | Checking the guarantees from the clients' side |
 | | [promise-check](promise-check.md) | Each promise, checked with all features in one network and during an upgrade |
 | | [network-simulation](network-simulation.md) | All roles on a virtual clock, exact repetition, and the reverted fixes that it finds |
+| | [flaky-process-tests](flaky-process-tests.md) | Pauses and a constant lag that expose missing waits; a slow S3 server |
 | | [load-generator](load-generator.md) | The benchmark's own CPU cost, and checks in bounded memory |
 | Ordering | [ordering-raft-log](ordering-raft-log.md) | The ledger as the Raft log, and elections |
 | | [ordering-batching](ordering-batching.md) | When the leader closes a batch |
