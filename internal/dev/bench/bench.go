@@ -270,22 +270,31 @@ func (b *Benchmark) RunChecks(ctx context.Context) Checks {
 	b.checkAnswers(&checks)
 	dsns, err := b.waitForFinalOutcomes(ctx, b.synchronizeReplicas)
 	checks.addResult("convergence", err, "%d of %d SQL nodes are current", len(dsns), len(b.target.listDSNs()))
+	b.printChecks(checks)
 	if err != nil {
 		return checks
 	}
 	if b.options.Workload == TPCC {
-		checks = append(checks, b.checkTPCCTables(ctx, dsns)...)
+		checks = append(checks, b.printChecks(b.checkTPCCTables(ctx, dsns))...)
 	} else {
-		checks = append(checks, b.checkTradeTables(ctx, dsns)...)
+		checks = append(checks, b.printChecks(b.checkTradeTables(ctx, dsns))...)
 	}
 	if b.options.UseConstraints {
-		checks = append(checks, b.checkConstraints(ctx, dsns)...)
+		checks = append(checks, b.printChecks(b.checkConstraints(ctx, dsns))...)
 	}
 	if b.options.UseProduction {
-		checks = append(checks, b.checkConfidentiality(ctx, dsns)...)
+		checks = append(checks, b.printChecks(b.checkConfidentiality(ctx, dsns))...)
 	}
 	if b.receipts != nil && b.receipts.receiptCount > 0 {
-		checks = append(checks, b.checkLedger(ctx, dsns)...)
+		checks = append(checks, b.printChecks(b.checkLedger(ctx, dsns))...)
+	}
+	return checks
+}
+
+// printChecks returns checks after printing them as progress, so that an interrupted run keeps the results that it had.
+func (b *Benchmark) printChecks(checks Checks) Checks {
+	for _, check := range checks {
+		b.progress.PrintResult("check %s: passed=%t", check.Name, check.HasPassed)
 	}
 	return checks
 }

@@ -32,3 +32,10 @@ func (p *Progress) Printf(format string, arguments ...any) {
 	p.lastTime = time.Now()
 	fmt.Fprintf(p.writer, format+"\n", arguments...)
 }
+
+// PrintResult prints one line, however recent the previous one is.
+func (p *Progress) PrintResult(format string, arguments ...any) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	fmt.Fprintf(p.writer, format+"\n", arguments...)
+}
