@@ -249,11 +249,46 @@ Each had four steps of 25 s, and all checks passed. **No rate met the target.** 
 **Question.** The p99 of 2 s at 50,000 tx/s came from two nodes that moved all their clients to a third at once. With that fixed and a tenth less CPU time at the origin, does the busiest party sustain
 50,000 tx/s of `--production` for minutes, and at which p99? One machine cannot hold 160 party nodes at that rate.
 
+At 3adff564: 180 s at 50,000 tx/s after 20 s of warm-up, through three boundaries. It committed 8,988,304 writes, or 49,935 a second, and refused 7,524, all at the busiest party. None timed out or had an unknown outcome.
+
+**The run has no result for its checks, by our own error.** The coordinator was at 87% of its last read, where earlier runs had ended within seconds, and we shut the machines down without looking for its report.
+The workers' own check, `answers`, passed, all 165 nodes reached the same height, and none logged an error. The checks of 9 million transactions had taken four minutes. The coordinator now prints each group of checks as soon as it has it.
+
+**The overall percentiles are therefore estimates.** We interpolated between the p50, p99, p99.9 and maximum of each worker's seconds, and weighted those by their commits. That gives 54 and 192.
+On the five steps of the two previous runs whose true p99 was under 220, the same method was 5 to 9% too low for the p50 and 9 to 14% for the p99. Hence about 57 and 220, beside a floor of 35 and 76.
+Where the true p99 was seconds, it was up to 61% too low. The figures per machine below are exact.
+
+| Phase, mean per machine | Half of the machines | 90% | Last |
+|---|--:|--:|--:|
+| `queue` | 5.4 | 5.4 | 5.6 |
+| `submit` | 2.6 | 3.1 | 5.0 |
+| `distribute` and `replicate` | 4.4 | 4.9 | 7.5 |
+| `send`, `deliver` and `relay` | 3.6 | 6.5 | 318 |
+| `propagate` | 30.2 | 40.3 | 61.5 |
+| `replay` | 3.9 | 10.1 | 882 |
+| `siblings` | 2.4 | 6.2 | 30.3 |
+| Whole transaction, p50 | 55 | 69 | 97 |
+| Whole transaction, p99 | 119 | 365 | 2,638 |
+
+| Median machine | Cores computing | In the kernel | Other processes | Steal (highest) | Share of time with a task waiting for a core | For the disk | Sent, MB/s |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Log leader | 0.93 | 0.66 | 1.61 | 0.07 | 18% | 4% | 81 |
+| Log follower | 0.91 | 0.59 | 1.27 | 0.23 (1.00) | 12% | 6% | 241 |
+| Busiest party's replica node | 2.17 | 0.60 | 1.61 | 0.39 (0.55) | 19% | 1% | 6 |
+| Other replica node | 1.42 | 0.38 | 0.52 | 0.06 (2.40) | 17% | 1% | 0.2 |
+| Verifier | 1.34 | 0.29 | 0.23 | 0.04 (1.26) | 16% | 2% | 0.2 |
+
+- **The busiest party's p99 fell from 2,408 to between 283 and 391** at its three machines. None of its VMs had as much steal time as one did in the previous run, so this does not isolate the changes.
+- **The last machines are not all short of CPU time.** Party 40's second node had up to 1.0 core of steal time and had moved its clients before the measurement, but its generator, on the same VM, still saw a p99 over 400 in many seconds. Party 37's VMs had almost none, and one stall of 3 s, whose cause we did not find.
+- **Two verifiers lagged by 68 and 103 s.** One had 1.1 cores of steal time. The other had none, but needed 58 µs for each offered transaction without keeping up, where the mean verifier needed 34. Both were current within about 100 s after the load.
+- **A boundary still stalls a verifier's replay**, for up to 0.9 s.
+
 ## What stands in the way
 
 | Obstacle | Measurement | Next idea |
 |---|---|---|
-| The busiest party's cores | A node needs 67 to 69 µs per transaction of the network at 50,000 tx/s, against 42 at the others. The [whole budget](process-budget.md) has no part above about 5% that we can remove | Send `COMMIT` with the last statement. Fewer, larger batches while a node is busy |
-| Load generators on VMs with steal time | In the first run, their median p99 at 10,000 tx/s was 216, against 76 on the others, also after their clients had moved | None in the database |
-| Replay's latency once a node is half busy | `replay` and `siblings` take 2.7 at 10,000 tx/s and 11.7 at 50,000, and `queue` 5.3. The median machine's p99 is then 150 | |
-| The slowest verifier | Its lag exceeds 2 s from 35,000 tx/s on, while a quorum's stays at 0.4 s | Less work for a lagging node |
+| The median machine | Its p50 is 55 and its p99 119 at 50,000 tx/s. `propagate` takes 30; the next are `queue` with 5.4, the log with 7.0 and `replay` with 3.9 | Cheaper submissions, so that `queue` can shrink |
+| The busiest party's cores | A node needs 57 µs per transaction of the network, against 37 at the others. The [whole budget](process-budget.md) has no part above about 5% that we can remove | Faster logins on a busy node, which get a fifth of a core |
+| Load generators on VMs with steal time | In one run, their median p99 at 10,000 tx/s was 216, against 76 on the others, also after their clients had moved | None in the database |
+| The slowest verifiers | Two of 40 VMs cannot replay 50,000 tx/s. [Sharing work between batches](lagging-nodes.md) could save only 4.5% | None |
+| The floor | Its own p99 was 53 to 107 in these runs | None in the database |
