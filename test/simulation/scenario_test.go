@@ -10,12 +10,15 @@ import (
 
 // runScenario runs a fixed schedule on three parties without clients. The seed selects the latency and the numbers of other nodes.
 func runScenario(t *testing.T, runSchedule func(*simulation)) {
+	runScenarioWithPlan(t, drawPlan(*firstSeed), runSchedule)
+}
+
+func runScenarioWithPlan(t *testing.T, planned plan, runSchedule func(*simulation)) {
 	if *seedDirectory == "" {
 		t.Parallel()
 		runSeedProcess(t, t.Name(), *firstSeed, fault.NewStatistics())
 		return
 	}
-	planned := drawPlan(*firstSeed)
 	planned.partyCount, planned.workload = 3, fault.Workload{}
 	runSeed(t, planned, func(s *simulation) {
 		s.synchronizeNodes(s.listRunningPartyNodes())

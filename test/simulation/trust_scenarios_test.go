@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/bugtest"
+	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/network/anchor"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/proof"
 )
 
@@ -121,5 +123,29 @@ func TestNodeWithAnAbandonedRotationReturnsAfterItLosesItsTrustDirectory(t *test
 
 		s.installAnchor(s.getMachine(rotatedName), s.getAnchorTarget(recovery))
 		s.Network.StartAll()
+	})
+}
+
+func TestNodeThatDeletesItsLedgerAcceptsNoConnectionUntilItHasCaughtUp(t *testing.T) {
+	planned := drawPlan(*firstSeed)
+	planned.historyRetention = nodeconfig.Retention(time.Second)
+	runScenarioWithPlan(t, planned, func(s *simulation) {
+		nodes := s.listPartyNodes("party3")
+		pruned, recovery := s.Network.GetNode("party3-replica1"), s.prepareRecovery("unusedlog", nodes[len(nodes)-1:], true)
+		var acknowledged marker
+		for s.getStatus(pruned.Name).PrunedHeight <= recovery.Change.Action.ChangeBranch.SurvivingHeight {
+			require.Less(s.t, s.GetElapsed(), 10*time.Minute, "%s has not pruned the surviving height", pruned.Name)
+			acknowledged = s.synchronizeNodes(nodes)
+		}
+		s.installAnchor(s.getMachine("party3-verifier"), s.getAnchorTarget(recovery))
+		s.waitForBranchState(nodes, anchor.AwaitingQuorum)
+		time.Sleep(observationTime)
+		require.Zero(s.t, s.getStatus(pruned.Name).Height, "the rollback must have deleted the ledger")
+		err := s.runOnConnection(pruned, func(*sqlclient.Conn) error { return nil })
+		require.Error(s.t, err)
+		require.Equal(s.t, sqlclient.ConnectionLost, sqlclient.ClassifyError(err), err)
+
+		s.followLedgerOf(s.getMachine("party1-verifier"), s.getMachine(pruned.Name))
+		s.requireMarker(acknowledged)
 	})
 }

@@ -36,6 +36,9 @@ const (
 	RestoreDirectoryName = ".vinterdb-partial-restore"
 )
 
+// CaughtUpFileName is an empty file which records that a replica node has been current at least once with its present ledger.
+const CaughtUpFileName = "caught-up"
+
 // Options holds a role's hooks.
 type Options struct {
 	// DiscardAbove, if set, durably discards what the role has derived from the batches above height, which a

@@ -51,7 +51,7 @@ func (partyNode *Node) openStores(ctx context.Context) (_ *relay.Server, err err
 		return nil, errors.Join(err, closeErr)
 	}
 	// The next ledger starts above the fork, so it could not expose the payloads of the abandoned branch.
-	for _, name := range []string{payload.DirectoryName, LedgerDirectoryName} {
+	for _, name := range []string{CaughtUpFileName, payload.DirectoryName, LedgerDirectoryName} {
 		if err := runtime.RemoveDataPath(name); err != nil {
 			return nil, err
 		}

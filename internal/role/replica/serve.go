@@ -20,6 +20,7 @@ import (
 	"github.com/vinterhall/vinterdb/internal/base/secretfile"
 	"github.com/vinterhall/vinterdb/internal/base/tcp"
 	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
+	"github.com/vinterhall/vinterdb/internal/party/partynode"
 	"github.com/vinterhall/vinterdb/internal/role/replica/sibling"
 	"github.com/vinterhall/vinterdb/internal/sql"
 	"github.com/vinterhall/vinterdb/internal/sql/engine"
@@ -27,17 +28,13 @@ import (
 	"github.com/vinterhall/vinterdb/proof"
 )
 
-const (
-	// caughtUpFileName is an empty file which records that this disk has been current at least once.
-	caughtUpFileName = "caught-up"
-	// isolationTimeout is how long a starting node tries to catch up before it serves stale reads.
-	isolationTimeout = 3 * time.Second
-)
+// isolationTimeout is how long a starting node tries to catch up before it serves stale reads.
+const isolationTimeout = 3 * time.Second
 
 // waitUntilServable delays SQL until the node has caught up. A node that starts while it is cut off
 // serves stale reads instead, unless its disk has never held the current state.
 func (r *replica) waitUntilServable(ctx context.Context) error {
-	start, path := time.Now(), r.runtime.GetDataPath(caughtUpFileName)
+	start, path := time.Now(), r.runtime.GetDataPath(partynode.CaughtUpFileName)
 	_, err := r.runtime.FS.Stat(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
