@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vinterhall/vinterdb/internal/base/sqlclient"
-	"github.com/vinterhall/vinterdb/internal/dev/cluster/clustertest"
 	"github.com/vinterhall/vinterdb/internal/network/apiclient"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
 	"github.com/vinterhall/vinterdb/internal/role/verifier/console"
@@ -47,7 +46,9 @@ func TestAPIEnforcesScopesTableLimitsAndExpiry(t *testing.T) {
 	mixed := network.executeSQL("party1", "CREATE TABLE offers (id BIGINT PRIMARY KEY, price INT)", "CREATE TABLE salaries (id BIGINT PRIMARY KEY, price INT)",
 		"BEGIN", "INSERT INTO offers VALUES (1, 10)", "INSERT INTO salaries VALUES (1, 20)", "COMMIT")
 	winner, loser := network.causeConflict("salaries", "1")
-	expiring := network.issueToken("expiring", 5*time.Second, httpapi.ScopeAudit)
+	const lifetime = 5 * time.Second
+	expiring := network.issueToken("expiring", lifetime, httpapi.ScopeAudit)
+	latestExpiry := time.Now().Add(lifetime)
 	limited, statusOnly := network.issueToken("limited", time.Hour, httpapi.ScopeAudit, "trade.offers"), network.issueToken("monitor", time.Hour, httpapi.ScopeStatus)
 
 	for _, path := range []string{"tables", "rows", "row", "timeline", "activity", "transaction", "receipt", "bundle"} {
@@ -85,12 +86,8 @@ func TestAPIEnforcesScopesTableLimitsAndExpiry(t *testing.T) {
 	require.Contains(t, timeline, `"new":"10"`)
 	require.NotContains(t, timeline, `"new":"30"`)
 
-	clustertest.WaitUntil(t, func() error {
-		if actual, _ := network.callAPI(expiring, "tables"); actual != http.StatusUnauthorized {
-			return fmt.Errorf("expected status 401 after expiry, actual %d", actual)
-		}
-		return nil
-	})
+	time.Sleep(time.Until(latestExpiry)) // The node aborts a request during which the token expires, so polling could get no status.
+	network.requireStatus(http.StatusUnauthorized, expiring, "tables")
 }
 
 func TestLinksRevealNothingOfOtherTables(t *testing.T) {
