@@ -273,7 +273,7 @@ Where the true p99 was seconds, it was up to 61% too low. The figures per machin
 | Median machine | Cores computing | In the kernel | Other processes | Steal (highest) | Share of time with a task waiting for a core | For the disk | Sent, MB/s |
 |---|--:|--:|--:|--:|--:|--:|--:|
 | Log leader | 0.93 | 0.66 | 1.61 | 0.07 | 18% | 4% | 81 |
-| Log follower | 0.91 | 0.59 | 1.27 | 0.23 (1.00) | 12% | 6% | 241 |
+| Log follower | 0.91 | 0.59 | 1.27 | 0.23 (1.00) | 12% | 6% | 26, 59, 241 and 297 |
 | Busiest party's replica node | 2.17 | 0.60 | 1.61 | 0.39 (0.55) | 19% | 1% | 6 |
 | Other replica node | 1.42 | 0.38 | 0.52 | 0.06 (2.40) | 17% | 1% | 0.2 |
 | Verifier | 1.34 | 0.29 | 0.23 | 0.04 (1.26) | 16% | 2% | 0.2 |
@@ -281,6 +281,7 @@ Where the true p99 was seconds, it was up to 61% too low. The figures per machin
 - **The busiest party's p99 fell from 2,408 to between 283 and 391** at its three machines. None of its VMs had as much steal time as one did in the previous run, so this does not isolate the changes.
 - **The last machines are not all short of CPU time.** Party 40's second node had up to 1.0 core of steal time and had moved its clients before the measurement, but its generator, on the same VM, still saw a p99 over 400 in many seconds. Party 37's VMs had almost none, and one stall of 3 s, whose cause we did not find.
 - **Two verifiers lagged by 68 and 103 s.** One had 1.1 cores of steal time. The other had none, but needed 58 µs for each offered transaction without keeping up, where the mean verifier needed 34. Both were current within about 100 s after the load.
+- **Two of the four followers sent 86% of the followers' bytes.** One of the other two had a core of steal time.
 - **A boundary still stalls a verifier's replay**, for up to 0.9 s.
 
 ## What stands in the way
