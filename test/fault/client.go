@@ -19,6 +19,8 @@ const (
 	meanThinkTime      = 10 * time.Millisecond
 	errorBackoff       = 50 * time.Millisecond
 	duplicateKeyNumber = 1062
+
+	commitHintCounter = "last writes that requested COMMIT"
 )
 
 var (
@@ -131,8 +133,21 @@ func (c *client) runTransaction(replica cluster.Node, body func(*attempt) error)
 }
 
 // commit sends COMMIT or an autocommit write, and sets the outcome that the reply implies.
-func (a *attempt) commit(query string) error {
-	affectedRows, receipt, err := a.conn.Commit(query)
+func (a *attempt) commit(query string) error { return a.recordCommit(a.conn.Commit(query)) }
+
+// commitAfter runs the transaction's last write and commits. With Workload.UsesCommitHint, that write carries COMMIT in half of
+// the transactions with hints.
+func (a *attempt) commitAfter(query string, arguments ...driver.Value) error {
+	if a.workload.UsesCommitHint && a.usesHints() && a.record.ID%4 == 0 {
+		a.Statistics.AddCount(commitHintCounter, 1)
+		return a.recordCommit(a.conn.CommitAfter(query, arguments...))
+	} else if _, err := a.conn.Exec(query, arguments...); err != nil {
+		return err
+	}
+	return a.commit("COMMIT")
+}
+
+func (a *attempt) recordCommit(affectedRows int64, receipt []byte, err error) error {
 	if err == nil {
 		a.record.Outcome, a.affectedRows = history.Committed, affectedRows
 		if len(receipt) > 0 {

@@ -240,7 +240,7 @@ func (run *combinedRun) requireFeatureUse() {
 		"since the nodes' last start: archive_reads_total", "since the nodes' last start: witness_bytes_total", "since the nodes' last start: bases_in_runs",
 		"replica nodes with pruned history", "joins from a base", "writes denied by a rule in the ledger", "erasure requests for offers", "erased payloads searched for",
 		"exports during the faults", "backups during the faults", "resumptions after a row of a snapshot", "schema jobs on evicted rows", "writes refused by the read-only node",
-		"outcomes settled by a retry with the idempotency key", "faults: admission",
+		"outcomes settled by a retry with the idempotency key", "faults: admission", commitHintCounter,
 	} {
 		assert.Positive(run.t, run.Statistics.Counts[name], name)
 	}

@@ -54,7 +54,9 @@ func TestGuaranteesHoldWithAllFeatures(t *testing.T) {
 	t.Cleanup(func() { t.Logf("seed=%d\n%v", *seed, totals) })
 	backend := newProcessBackend(t, prepareCombinedNetwork(t, run.archive.URL))
 	backend.publishNodes(false)
-	run.Session = NewSession(t, backend, Workload{ItemClientCount: 2, UsesConstraints: true, UsesPayloads: true, UsesErasure: true, AddedThinkTime: 100 * time.Millisecond}, totals)
+	run.Session = NewSession(t, backend, Workload{
+		ItemClientCount: 2, UsesConstraints: true, UsesCommitHint: true, UsesPayloads: true, UsesErasure: true, AddedThinkTime: 100 * time.Millisecond,
+	}, totals)
 	run.Network.catchUpTimeout = 3 * time.Minute // A node with an empty disk reads hundreds of objects beside the load.
 	run.extension, run.backup = run, newBackupDirectory(run.Session)
 	run.createFeatureTables()

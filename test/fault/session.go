@@ -40,6 +40,8 @@ const (
 type Workload struct {
 	ItemClientCount int
 	UsesConstraints bool
+	// UsesCommitHint changes the clients' random draws, so the simulation's recorded seeds do not set it.
+	UsesCommitHint bool
 	// UsesPayloads and UsesErasure need format version 4.
 	UsesPayloads, UsesErasure bool
 	// AddedThinkTime lengthens every client's mean time between two transactions.

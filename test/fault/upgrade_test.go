@@ -41,7 +41,7 @@ func TestGuaranteesHoldDuringAnUpgrade(t *testing.T) {
 	}
 	schedule = append(schedule, Kind{"kill during the activation", 0, (*Round).activateLatestVersion},
 		Kind{"old disk", 0, func(r *Round) any { return r.ReplaceDisks(r.drawParty(), true) }})
-	s := NewSession(t, backend, Workload{ItemClientCount: 4, UsesConstraints: true}, totals)
+	s := NewSession(t, backend, Workload{ItemClientCount: 4, UsesConstraints: true, UsesCommitHint: true}, totals)
 	for _, member := range backend.Nodes {
 		s.Network.WaitForStatus(member.Name, func(status httpapi.Status) bool { return status.SupportedFormatVersion == proof.FormatVersion-1 })
 	}

@@ -187,6 +187,8 @@ func (a *attempt) mixListOperations() error {
 	}
 	if a.random.IntN(20) == 0 {
 		return errRolledBack
+	} else if a.workload.UsesCommitHint && a.random.IntN(2) == 0 {
+		return a.commitAfter(a.formatUpsert(a.drawKey()))
 	}
 	return a.commit("COMMIT")
 }
@@ -243,10 +245,7 @@ func (a *attempt) transferMoney() error {
 	if affectedRows == 0 {
 		return errRolledBack
 	}
-	if _, err := a.conn.Exec("UPDATE accounts SET balance = balance + ? WHERE id = ?", transfer.Amount, transfer.Destination); err != nil {
-		return err
-	}
-	return a.commit("COMMIT")
+	return a.commitAfter("UPDATE accounts SET balance = balance + ? WHERE id = ?", transfer.Amount, transfer.Destination)
 }
 
 func (a *attempt) readBalances() error {
@@ -276,12 +275,7 @@ func (a *attempt) changeReservation() error {
 	}
 	a.record.ReservationCount = len(ids)
 	if len(ids) < history.ReservationLimit {
-		_, err = a.conn.Exec("INSERT INTO reservations VALUES (?)", a.record.ID)
-	} else {
-		_, err = a.conn.Exec("DELETE FROM reservations WHERE id = ?", DrawElement(a.random, ids))
+		return a.commitAfter("INSERT INTO reservations VALUES (?)", a.record.ID)
 	}
-	if err != nil {
-		return err
-	}
-	return a.commit("COMMIT")
+	return a.commitAfter("DELETE FROM reservations WHERE id = ?", DrawElement(a.random, ids))
 }
