@@ -63,8 +63,9 @@ func Check(history *History) []Violation {
 	c.checkReplicasAgree()
 	c.checkReadHeights()
 	c.checkExports()
-	for _, changes := range append([][]FeedChange{c.FeedChanges}, c.SnapshotFeeds...) {
-		c.checkFeed(changes)
+	c.checkFeed(c.FeedChanges, false)
+	for _, changes := range c.SnapshotFeeds {
+		c.checkFeed(changes, true)
 	}
 	c.checkAccounts()
 	c.checkItems()

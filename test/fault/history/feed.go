@@ -3,8 +3,8 @@ package history
 import "slices"
 
 // checkFeed requires the changes to build the final lists, each append at the position in its receipt.
-// The rows of a snapshot come first, and have no position.
-func (c *checker) checkFeed(changes []FeedChange) {
+// With hasSnapshot, the rows of a snapshot come first, and have no position.
+func (c *checker) checkFeed(changes []FeedChange, hasSnapshot bool) {
 	lists := map[Key][]int64{}
 	var lastPosition uint64
 	for _, change := range changes {
@@ -12,8 +12,9 @@ func (c *checker) checkFeed(changes []FeedChange) {
 			c.reportViolation(CompleteFeed, "%+v follows position=%d and the list %v", change, lastPosition, lists[change.Key])
 			return
 		}
+		isSnapshotRow := hasSnapshot && change.Position == 0
 		for _, value := range change.New[len(change.Old):] {
-			if writer := c.writers[element{change.Key, value}]; change.Position != 0 && writer != nil && writer.Receipt != nil && writer.Receipt.Position != change.Position {
+			if writer := c.writers[element{change.Key, value}]; !isSnapshotRow && writer != nil && writer.Receipt != nil && writer.Receipt.Position != change.Position {
 				c.reportViolation(CompleteFeed, "%+v has the append of %v", change, writer)
 			}
 		}

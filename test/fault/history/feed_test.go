@@ -6,6 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestChangesFromTheStartMustHavePositions(t *testing.T) {
+	history := buildValidHistory()
+	for index := range history.FeedChanges {
+		history.FeedChanges[index].Position = 0
+	}
+	requireViolation(t, history, CompleteFeed, "has the append of")
+}
+
 func TestSnapshotMustMeetTheLaterChanges(t *testing.T) {
 	first, second, change := FeedChange{Key: 1, New: []int64{10}}, FeedChange{Key: 2, New: []int64{11}}, FeedChange{2, 1, []int64{10}, []int64{10, 20}}
 	history := buildValidHistory()
