@@ -78,6 +78,29 @@ No run lost data or gave a wrong answer.
 | A node that has pruned serves a backup or `ledger.transactions` at only 100 to 600 batches a second here. One extension took 33 s at the median | Not changed. It makes the final reads the longest phase |
 | A node with an empty or old disk needed up to 160 s on starved cores, because it gets no witnesses while it lags | Not changed. The run waits 3 minutes and slows its clients |
 
+### The repetition after the last fixes
+
+Another model that wrote none of the product repeated the check, at a load average of 40 to 160. The tables above name all 17 guarantees.
+In the runs with seed 8, some list, transfer and reservation transactions end with a write that requests the commit, by the hint `COMMIT_TRANSACTION()` where the node has it. The script does that from now on.
+
+| Run | Product's commit | Seed | Faults | Transactions | Result |
+|---|---|--:|--:|--:|---|
+| All features | b7904908 | 7 | 29 | 90,382 | No violation. It searched for 1,501 erased ciphertexts |
+| Upgrade from 0.4.0 | b7904908 | 7 | 18, and 12 upgrades | 150,305 | No violation. `test/upgrade` passed |
+| Simulation | b7904908 | 91000 to 91116 | 928 | 420,117 | Seed 91112 failed, below. The counts are those of the other 116. None met the abandoned key |
+| All features, with 1,873 such writes | fc72bbba | 8 | 29 | 98,157 | No violation. It searched for 1,642 erased ciphertexts |
+| Upgrade from 0.4.0, with 3,418 such writes | fc72bbba | 8 | 18, and 12 upgrades | 133,754 | No violation. `test/upgrade` passed |
+SIMROW
+
+One further run erased 600 of 120,000 rows' past values while two nodes scanned that column, in the present and `AS OF` a past height. It then restored one of them from a backup made before the erasures, and from one made after them.
+None of its 165 completed scans had a wrong value, or one whose erasure had been acknowledged before the scan. No party node had an erased ciphertext once its `erasure_height` had reached the requests, and no later backup had one.
+
+| Finding | State |
+|---|---|
+| [A node that had deleted its ledger for a rollback answered "Unknown database"](bugs/deleted-ledger-serves-height-zero.md) | Fixed in 0dee295a |
+| A backup directly after the last erasure still had 12 of the ciphertexts, because its state ends at the newest quorum statement | As specified, but the guide promised more. It now says to wait for `erasure_height` |
+| The exemption for a snapshot's rows let the checker accept a feed from the start whose changes all had position 0 | The check is restored, with a unit test |
+
 ### Can the checks fail?
 
 The checker's unit tests corrupt a valid record in 25 further ways. Four defects were compiled into the server with `go build -overlay`:
