@@ -219,6 +219,9 @@ func (r *Round) RunWithoutClients(run func()) {
 	r.startClients(r.Random.Uint64())
 }
 
+// WaitForPendingLookups waits until the party's transactions that have ended so far have a final outcome.
+func (r *Round) WaitForPendingLookups(party string) { r.waitForLookups(party, r.GetElapsed()) }
+
 // MarkImpaired exempts nodes from having to commit during the round, and from the log's majority.
 func (r *Round) MarkImpaired(names ...string) {
 	for _, name := range names {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/dev/cluster"
 	"github.com/vinterhall/vinterdb/internal/network/httpapi"
+	"github.com/vinterhall/vinterdb/internal/network/nodeconfig"
 	"github.com/vinterhall/vinterdb/proof"
 	"github.com/vinterhall/vinterdb/test/fault"
 )
@@ -60,6 +61,10 @@ func (s *simulation) cutLinkWhileIdle(r *fault.Round) any {
 	const settlingTime, idleTime = 20 * time.Second, 5 * time.Second
 	r.RecoverNow()
 	names := r.DrawNodes(fault.DrawElement(r.Random, [][]cluster.Node{r.Network.ListAllNodes(), s.GetManifest().ListPartyNodes("party1")}), 2)
+	first, second := s.getMachine(names[0]), s.getMachine(names[1])
+	if first.Party == second.Party && first.Role != second.Role && s.plan.historyRetention != nodeconfig.RetainAll {
+		r.WaitForPendingLookups(first.Party) // A pruning node settles a lookup by hash through its verifier.
+	}
 	s.partition(names[:1], names[1:])
 	r.SleepUpTo(2 * time.Second)
 	r.RunWithoutClients(func() {
