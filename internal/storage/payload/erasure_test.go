@@ -12,6 +12,7 @@ import (
 
 	"github.com/vinterhall/vinterdb/internal/base/durable"
 	"github.com/vinterhall/vinterdb/internal/storage/archive"
+	"github.com/vinterhall/vinterdb/internal/storage/ledger/ledgertest"
 	"github.com/vinterhall/vinterdb/internal/storage/payload"
 	"github.com/vinterhall/vinterdb/proof"
 )
@@ -339,4 +340,20 @@ func FuzzAnyJournalOpens(f *testing.F) {
 		require.NoError(t, err)
 		require.NoError(t, errors.Join(store.DeleteErased(t.Context()), store.Close()))
 	})
+}
+
+func TestLogNodeIgnoresAFetchedPayloadThatItHasErasedMeanwhile(t *testing.T) {
+	node := newTestNode(t, 1, true)
+	batch := ledgertest.BuildBatchWithPayloads(node.getLedger(), [][]byte{[]byte("the erased content"), []byte("the other content")})
+	require.NoError(t, node.getLedger().AppendCommitted([]*proof.Batch{removeContents(t, batch)}, nil))
+	require.NoError(t, node.AppendBatch(removeContents(t, batch)))
+	fetched := listPayloads(batch)
+	require.NoError(t, node.WriteTombstones(t.Context(), []payload.Reference{fetched[0].Reference}))
+
+	require.NoError(t, errors.Join(node.WriteSlots(slices.Clone(fetched)), node.Sync()))
+	files := node.readFiles("/payloads")
+	require.False(t, hasContent(files, fetched[0]))
+	require.True(t, hasContent(files, fetched[1]))
+	_, state := node.Read(fetched[0].Reference, nil)
+	require.Equal(t, payload.StateErased, state)
 }

@@ -86,6 +86,10 @@ func (store *Store) writeAdjacentSlots(payloads []Payload) (count int, _ error) 
 	slots, buffer := segment.slots[first:], store.buffer[:0]
 	for count < min(len(slots), len(payloads)) && len(buffer) < maxRetainedBufferBytes &&
 		slots[count].Reference == payloads[count].Reference && int(slots[count].offset-slots[0].offset) == len(buffer) {
+		// A log node has no erasure journal, so only the tombstone keeps out the result of an earlier request to a peer.
+		if store.options.IsLogNode && slots[count].state == StateErased {
+			payloads[count].State, payloads[count].Content = StateErased, nil
+		}
 		buffer, count = payloads[count].appendSlot(buffer), count+1
 	}
 	if count == 0 {
