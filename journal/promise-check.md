@@ -92,7 +92,8 @@ In the runs with seed 8, some list, transfer and reservation transactions end wi
 | All features, with 1,873 such writes | fc72bbba | 8 | 29 | 98,157 | No violation. It searched for 1,642 erased ciphertexts |
 | Upgrade from 0.4.0, with 3,418 such writes | fc72bbba | 8 | 18, and 12 upgrades | 133,754 | No violation. `test/upgrade` passed |
 | Simulation, after that fix | 59792259 | 91200 to 91301 | 808 | 414,827 | Seed 91208 failed for a defect of the test, below. The counts are those of the other 101 |
-| The whole script, after the last change of the product | 79299937 | 9 | | | No violation in either run. `test/upgrade` passed |
+| The whole script | 79299937 | 9 | | 79,295 and 174,753 | No violation in either run. `test/upgrade` passed |
+| The whole script, after the [last change of the product](bugs/log-node-refetches-an-erased-payload.md) | 9649255b | 10 | | 152,931 and 198,652 | The same |
 
 One further run erased 600 of 120,000 rows' past values while two nodes scanned that column, in the present and `AS OF` a past height. It then restored one of them from a backup made before the erasures, and from one made after them.
 None of its 165 completed scans had a wrong value, or one whose erasure had been acknowledged before the scan. No party node had an erased ciphertext once its `erasure_height` had reached the requests, and no later backup had one.
